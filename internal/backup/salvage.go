@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,6 +51,10 @@ func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, 
 		}
 		level = max(level, survivor.Level())
 	}
+	gaps := s.gapsInLogs()
+	if len(gaps) > 0 && !allowGaps {
+		return fmt.Errorf("%w: %s", ErrLostHistory, gaps[0])
+	}
 	if err := s.findSplits(factory); err != nil {
 		return err
 	}
@@ -81,7 +86,7 @@ func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, 
 	if err := s.checkSplits(); err != nil {
 		return err
 	}
-	out.manifest.MayLack = append(out.manifest.MayLack, s.lostHistory()...)
+	out.manifest.MayLack = slices.Concat(out.manifest.MayLack, gaps, s.lostHistory())
 	return s.write(out)
 }
 
@@ -140,6 +145,8 @@ type salvage struct {
 	layout    fsm.Layout
 	copies    map[fsm.Group]*groupCopy
 	survivors []*datadir.Survivor
+	// broken has the copies whose logs do not continue their snapshots.
+	broken []*groupCopy
 }
 
 // consider takes each of a store's replicas that is the best so far.
@@ -154,7 +161,9 @@ func (s *salvage) consider(survivor *datadir.Survivor, factory fsm.Factory) erro
 		if log == nil {
 			continue
 		}
-		endMs = max(endMs, log.Last.AtMs)
+		if endMs = max(endMs, log.Last.AtMs); log.Gap != nil {
+			s.broken = append(s.broken, &groupCopy{group: group, log: log})
+		}
 		if best := s.copies[group]; best == nil || best.log.Before(log) {
 			s.copies[group] = &groupCopy{group: group, survivor: survivor, log: log}
 		}

@@ -45,14 +45,9 @@ func (e *engine) watchFiles() {
 }
 
 func (e *engine) checkFiles() {
-	lost, err := e.store.MendLog()
+	tell, err := e.store.MendFiles()
 	e.noteWrite(err)
-	for group, through := range lost {
-		e.inbox.enqueue(func() { e.host.EntriesLost(group, through) })
-	}
-	for group, index := range e.store.DamagedSnapshots() {
-		e.inbox.enqueue(func() { e.host.SnapshotDamaged(group, index) })
-	}
+	e.inbox.enqueue(func() { tell(e.host) })
 	_ = e.store.Archive.CheckFiles() // damage fails the archive, which the node then replaces
 }
 

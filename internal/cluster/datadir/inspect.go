@@ -2,17 +2,33 @@ package datadir
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // These find files that were cut short or removed under a running node. They look only at
 // sizes, so they are cheap. The archive has its own, CheckFiles.
 
-// MendLog writes the log and the identity again, if they are damaged. Any goroutine may call it.
-// What it returns is for replica.Host.EntriesLost, also beside an error.
-func (s *Store) MendLog() (lostThrough map[fsm.Group]uint64, err error) {
+// MendFiles writes the log and the identity again, if they are damaged. Any goroutine may call it.
+// The Host must then be given to tell, also after an error, since only its replicas can replace the rest.
+func (s *Store) MendFiles() (tell func(*replica.Host), _ error) {
+	lostThrough, err := s.mendLog()
+	snapshots := s.damagedSnapshots()
+	return func(host *replica.Host) {
+		for _, group := range slices.Sorted(maps.Keys(lostThrough)) {
+			host.EntriesLost(group, lostThrough[group])
+		}
+		for _, group := range slices.Sorted(maps.Keys(snapshots)) {
+			host.SnapshotDamaged(group, snapshots[group])
+		}
+	}, err
+}
+
+func (s *Store) mendLog() (lostThrough map[fsm.Group]uint64, err error) {
 	s.logMu.Lock()
 	defer s.logMu.Unlock()
 	if s.logFailure != nil {
@@ -58,8 +74,8 @@ func (s *Store) forgetSnapshot(group fsm.Group) {
 	delete(s.snapshots, group)
 }
 
-// DamagedSnapshots returns the index of each group's latest snapshot whose file is cut short or gone.
-func (s *Store) DamagedSnapshots() map[fsm.Group]uint64 {
+// damagedSnapshots returns the index of each group's latest snapshot whose file is cut short or gone.
+func (s *Store) damagedSnapshots() map[fsm.Group]uint64 {
 	s.snapshotsMu.Lock()
 	defer s.snapshotsMu.Unlock()
 	damaged := map[fsm.Group]uint64{}

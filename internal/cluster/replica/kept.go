@@ -18,7 +18,13 @@ type Kept struct {
 	// Unsaved says that the snapshot may be missing. It is what the split in the parent's log on the same disk makes.
 	Unsaved bool
 
+	// Gap says why the entries do not continue the snapshot, if they do not. They are then left out.
+	Gap error
+
 	start, end position
+	// reached is where the log ended before its entries were left out, and reachedCommit what it had committed.
+	reached       position
+	reachedCommit uint64
 }
 
 // KeptEntry is the commands of one entry.
@@ -42,12 +48,23 @@ func (s *Saved) Kept() (*Kept, error) {
 	first := fsm.Stamp{AtMs: found.Snapshot.AtMs, Index: found.Snapshot.Index}
 	k := &Kept{Snapshot: first, Last: first, Committed: found.Commit, start: found.Snapshot.position, end: found.Snapshot.position}
 	k.Unsaved = found.SplitAt != 0
+	if k.Gap = found.check(entries); k.Gap != nil {
+		if k.Committed, k.reachedCommit = first.Index, found.Commit; len(entries) > 0 {
+			k.reached = positionOf(entries[len(entries)-1])
+		}
+		return k, nil
+	}
 	for _, entry := range entries {
 		contents := openEntry(entry)
 		k.Last, k.end = fsm.Stamp{AtMs: max(k.Last.AtMs, contents.atMs), Index: entry.GetIndex()}, positionOf(entry)
 		k.Entries = append(k.Entries, KeptEntry{k.Last, slices.Collect(contents.commands.items()), entry.GetTerm()})
 	}
-	return k, found.check(entries)
+	return k, nil
+}
+
+// MakesUpFor reports whether the log has all that another with a Gap may have acknowledged.
+func (k *Kept) MakesUpFor(other *Kept) bool {
+	return !k.end.before(other.reached) && k.end.Index >= other.reachedCommit
 }
 
 // Before reports whether Raft would prefer the other log to this one.
