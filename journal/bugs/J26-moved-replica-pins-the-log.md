@@ -8,6 +8,6 @@
 
 **Fix.** The copy uses [the log's reader](../reading-the-log-back.md), so no group can hold a file. A replica that is given up also discards its entries, which no program could use without its state. The rule that forced a snapshot five minutes after a release is gone.
 
-**Cost.** A frame that carries a piece of such a copy first waits for up to 256 reads.
+**Cost.** A frame that carries a piece of such a copy first waits for up to 256 reads. Released entries now count as live, and the log may be three times that: in the script the two logs ended at 335 and 416 MiB.
 
 **Test.** `TestReleasedEntriesOfAGroupThatTakesNoSnapshotDoNotHoldSpace` in `internal/cluster/wal`.
