@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -60,16 +61,20 @@ type feedCursor struct {
 	epoch     uint64 // of the cluster that handed it out
 	shards    []ledger.FeedCursor
 	transfers []ledger.TransferCursor
+	lineage   directory.Lineage
 }
 
 func (f *feedCursor) Code(c *codec.Coder) {
 	codec.Version(c, "feed cursor", feedCursorVersion)
 	codec.Uint(c, &f.epoch)
 	codec.Slice(c, &f.shards)
-	if codec.Tail(c, slices.ContainsFunc(f.transfers, func(t ledger.TransferCursor) bool { return t != 0 })) {
+	if codec.Tail(c, f.lineage != 0 || slices.ContainsFunc(f.transfers, func(t ledger.TransferCursor) bool { return t != 0 })) {
 		codec.Slice(c, &f.transfers)
 	} else if c.Decoding() {
 		f.transfers = make([]ledger.TransferCursor, len(f.shards))
+	}
+	if codec.Tail(c, f.lineage != 0) {
+		f.lineage.Code(c)
 	}
 }
 
@@ -92,11 +97,14 @@ func (f *feedCursor) merge() {
 }
 
 func (s *Service) openCursor(text string) (cursor feedCursor, restored bool, _ error) {
-	cursor = feedCursor{s.Cluster.Epoch(), make([]ledger.FeedCursor, s.Layout().MemberShards), make([]ledger.TransferCursor, s.Layout().MemberShards)}
+	shards := s.Layout().MemberShards
 	if text == "" {
-		return cursor, false, nil
+		return feedCursor{s.Cluster.Epoch(), make([]ledger.FeedCursor, shards), make([]ledger.TransferCursor, shards), s.Directory.Lineage()}, false, nil
 	}
-	damage, shards := decodeCursor(text, &cursor), s.Layout().MemberShards
+	damage := decodeCursor(text, &cursor)
+	if err := s.followLineage(&cursor.lineage); err != nil && damage == nil {
+		return cursor, false, err
+	}
 	if had := len(cursor.shards); had > 0 && had == len(cursor.transfers) && cursor.epoch != s.Cluster.Epoch() {
 		if shards%had != 0 {
 			cursor.merge() // it is of shards that an earlier restore made, and this one has not

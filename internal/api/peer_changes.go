@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -45,26 +46,32 @@ type PeerChangePage struct {
 }
 
 type peerCursor struct {
-	epoch  uint64 // of the cluster that handed it out
-	shards []torrent.ChangeCursor
+	epoch   uint64 // of the cluster that handed it out
+	shards  []torrent.ChangeCursor
+	lineage directory.Lineage
 }
 
 func (p *peerCursor) Code(c *codec.Coder) {
 	codec.Version(c, "peer cursor", peerCursorVersion)
 	codec.Uint(c, &p.epoch)
 	codec.Slice(c, &p.shards)
+	if codec.Tail(c, p.lineage != 0) {
+		p.lineage.Code(c)
+	}
 }
 
 // openPeerCursor starts again from nothing after a restore.
 func (s *Service) openPeerCursor(text string) (_ peerCursor, restored bool, _ error) {
 	layout := s.Layout()
-	start := peerCursor{s.Cluster.Epoch(), make([]torrent.ChangeCursor, layout.TorrentShards)}
+	start := peerCursor{s.Cluster.Epoch(), make([]torrent.ChangeCursor, layout.TorrentShards), s.Directory.Lineage()}
 	var given peerCursor
 	switch {
 	case text == "":
 		return start, false, nil
 	case decodeCursor(text, &given) != nil:
 		return start, false, errNoPeerCursor
+	case s.followLineage(&given.lineage) != nil:
+		return start, false, errOtherLineage
 	case given.epoch != start.epoch:
 		return start, true, nil
 	case len(given.shards) < layout.AfterSplits(0).TorrentShards:

@@ -71,6 +71,8 @@ func (c call) changedRules(err error) (ChangedRules, error) {
 type SettingsChange struct {
 	MovingIn *bool `json:"moving_in" help:"While set, unknown passkeys and torrents get \"try again\"."`
 	Loading  *bool `json:"loading" help:"Set with moving_in, it has every announce told to try again, and drops the imported peers that have not announced. It ends with the move."`
+	// Leaving is for a site that goes back. See journal/bugs/J51-leaving-ends-imported-peers.md.
+	Leaving bool `json:"leaving,omitempty" help:"Set with loading, it only closes the cluster, and the imported peers stay."`
 	// EarlierTotalsApplied is off because a site that starts to read the feed pays all that it finds. See journal/bugs/R18-move-into-a-used-cluster.md.
 	EarlierTotalsApplied *bool              `json:"earlier_totals_applied,omitempty" help:"Allows loading in a cluster that has counted bytes. The site must not add those totals again."`
 	Enforcement          *model.Enforcement `json:"enforcement,omitempty" help:"The stage with which a site moves in: observe, hold or convict. Once the cluster has counted bytes, this needs the scope admin."`
@@ -132,7 +134,11 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 		if err := c.needRule(model.RepeatedDiscounts); err != nil && lost != (directory.LostMultipliers{}) {
 			return ChangedRules{}, err
 		}
-		if r.Loading != nil && *r.Loading && (r.EarlierTotalsApplied == nil || !*r.EarlierTotalsApplied) {
+		if err := c.needRule(model.ClosingKeepsPeers); err != nil && r.Leaving {
+			return ChangedRules{}, err
+		}
+		loads := r.Loading != nil && *r.Loading && !r.Leaving
+		if loads && (r.EarlierTotalsApplied == nil || !*r.EarlierTotalsApplied) {
 			if err := c.checkUnused(); err != nil {
 				return ChangedRules{}, err
 			}
@@ -142,9 +148,9 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 		}
 		err = do(c, directory.ChangeRules, &directory.RulesChange{
 			Enforcement: r.Enforcement, MovingIn: r.MovingIn, Loading: r.Loading, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),
-			PeersPerMember: r.PeersPerMember, Level2Rules: later, Lost: lost, Promotions: promotions,
+			PeersPerMember: r.PeersPerMember, Level2Rules: later, Lost: lost, Promotions: promotions, KeepsPeers: r.Leaving,
 		})
-		if err == nil && r.Loading != nil && *r.Loading {
+		if err == nil && loads {
 			err = c.voidEarlierPeers()
 		}
 		if err == nil && (r.TransferFeed != nil || r.Enforcement != nil) {

@@ -31,6 +31,7 @@ type state struct {
 	policy    model.Policy
 	settings  Settings
 	revisions priceRevisions
+	lineage   Lineage
 
 	members   memberTable
 	byID      rowIndex
@@ -113,6 +114,9 @@ func (d *Directory) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	d.changes++
 	d.setWriting(true)
 	defer d.setWriting(false)
+	if d.awaitsLineage() {
+		defer d.beginLineage(at)
+	}
 	command, reply := d.fragments.Add(d, at, command)
 	if reply != nil {
 		return reply

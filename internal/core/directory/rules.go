@@ -116,6 +116,8 @@ type RulesChange struct {
 	// These need feature level 6.
 	AllowanceFloorBytes *int64
 	Promotions          PromotionsChange
+	// KeepsPeers has Loading only close the cluster, and begin no load. It needs feature level 7.
+	KeepsPeers bool
 }
 
 // Level2Rules is the part of a RulesChange that needs feature level 2.
@@ -138,7 +140,7 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Clients, codeStrings)
 	codeChange(c, &r.SpikeConvictions, codec.Int[int64])
-	promotions := r.Promotions != PromotionsChange{}
+	promotions := r.Promotions != PromotionsChange{} || r.KeepsPeers
 	floor := r.AllowanceFloorBytes != nil || promotions
 	lost := r.Lost != LostMultipliers{} || floor
 	allowance := r.AllowancePercent != nil || r.AllowanceBytes != nil || lost
@@ -167,6 +169,9 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	}
 	if codec.Tail(c, promotions) {
 		r.Promotions.Code(c)
+	}
+	if codec.Tail(c, r.KeepsPeers) {
+		codec.Bool(c, &r.KeepsPeers)
 	}
 }
 
@@ -231,7 +236,8 @@ func (d *Directory) changeRules(at fsm.Stamp, r *RulesChange) error {
 	if err := d.setRules(at, r); err != nil {
 		return err
 	}
-	if r.Loading != nil && *r.Loading && d.policy.Follows(model.LoadsStartAfresh) {
+	keepsPeers := r.KeepsPeers && d.policy.Follows(model.ClosingKeepsPeers)
+	if r.Loading != nil && *r.Loading && !keepsPeers && d.policy.Follows(model.LoadsStartAfresh) {
 		d.unlist(model.Unlisting{Loading: true, AtMs: at.AtMs})
 	}
 	return nil
