@@ -104,6 +104,8 @@ type Arrival struct {
 	HomeAtMs int64
 	// Restored says that the latest announce is in a backup, from which another cluster may have gone on.
 	Restored bool
+	// Relaunched says that the announce is the first of a launch whose bytes nobody else can have counted.
+	Relaunched bool
 	// Scratch, if it is given, saves allocations. The record must be encoded before that is used again.
 	Scratch *Scratch
 }
@@ -156,7 +158,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) (out Outcome) {
 	var ticket fact
 	first := !r.Begun()
 	if r.readRequest(a, &at, &q); first {
-		r.begin(a, &q)
+		r.begin(a, &q, at.Relaunched && q.mayRepeatBase)
 	}
 	if r.lifted && q.habit == tiered && first {
 		q.total = q.total.plus(lift)
@@ -176,6 +178,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) (out Outcome) {
 			r.series.take(entryOf(a, &q, false, at))
 		}
 		out.Age = Ambiguous // some clients send zeros between events
+		out.Overtaken = q.echoed && at.Policy.Follows(model.ZerosCanBeLate) && r.hasLater(&q)
 		r.echoedMs = max(r.echoedMs, q.echo.atMs)
 	default:
 		r.observe(a, &q, at, &out)
@@ -215,11 +218,14 @@ func nameOf(a *model.Announce, nowMs int64) uint32 {
 	return uint32(model.Mix(model.Mix(h^a.Key)+binary.LittleEndian.Uint64(a.PeerID[12:]))) | 1
 }
 
-func (r *Record) begin(a *model.Announce, q *request) {
+// begin makes q the base. whole says that no counter of its client reaches back to bytes that were counted elsewhere.
+func (r *Record) begin(a *model.Announce, q *request, whole bool) {
 	r.name, r.paid, r.currentMs = nameOf(a, q.atMs), q.counter, q.atMs
 	if q.habit == tiered && q.event != model.EventStarted && q.event != model.EventPaused && !q.counter.none() {
 		// Another tier's counter may reach further back.
-		r.lifted, r.paid, r.unheardMs = true, q.counter.plus(lift), q.atMs
+		if r.lifted, r.unheardMs = !whole, q.atMs; r.lifted {
+			r.paid = q.counter.plus(lift)
+		}
 	}
 	if q.habit == tiered && q.runs() {
 		r.unheardMs = q.atMs

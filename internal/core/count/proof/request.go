@@ -74,6 +74,8 @@ type request struct {
 	wary bool
 	// showsResets says that it is counted by the rule model.ShownResets.
 	showsResets bool
+	// mayRepeatBase says that it is counted by the rule model.RepeatedFirstAnnounces.
+	mayRepeatBase bool
 	// restored says that a lost cluster may have heard the requests before it.
 	restored bool
 	// unanswered says that only another tracker may have answered its tier under its peer id.
@@ -123,6 +125,7 @@ func (r *Record) readRequest(a *model.Announce, at *Arrival, q *request) {
 	r.keeps = r.keeps || resumes && doubted && kept
 	if q.united, q.crowded, q.keeps = r.united, r.crowded, r.keeps; h == tiered {
 		q.wary = at.Policy.Follows(model.UnheardTiers)
+		q.mayRepeatBase = at.Policy.Follows(model.RepeatedFirstAnnounces)
 		q.noteChain(&a.PeerID, a.CountOnly)
 		// A record that began in mid-run may have missed one.
 		heardAll := r.ends.stoppedIDs != 0 || r.ends.lastMs == 0

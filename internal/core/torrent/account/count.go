@@ -68,6 +68,7 @@ func (s *Teller) Count(who *Client, k *Account, a *model.Announce, at proof.Arri
 	k.rebaseAway(a, at)
 	t.from = k.Paid()
 	begins := !k.Counter.Begun()
+	at.Relaunched = begins && !who.Legacy.GoesOn && who.Relaunch.countsAtOnce()
 	t.Outcome = k.Counter.Observe(a, at)
 	if t.Forgotten {
 		return ErrSeqForgotten

@@ -13,13 +13,13 @@ type Relaunch struct {
 	MayBeReplay bool
 }
 
+func (r Relaunch) countsAtOnce() bool { return r.AfterMs != 0 && !r.MayBeReplay }
+
 // countRelaunch follows the count of a, which has begun k's counter.
 func (s *Teller) countRelaunch(r Relaunch, k *Account, a *model.Announce, t *Tally) {
-	switch {
-	case r.AfterMs == 0:
-	case r.MayBeReplay:
-		s.DeferRise(k, a, proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, r.AfterMs)
-	default:
+	if r.countsAtOnce() {
 		t.Uploaded, t.Downloaded, t.Inferred = a.Uploaded, a.Downloaded, true
+	} else if r.AfterMs != 0 {
+		s.DeferRise(k, a, proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, r.AfterMs)
 	}
 }

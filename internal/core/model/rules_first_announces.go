@@ -1,0 +1,10 @@
+package model
+
+// The rules of level 7 on a client's first announces.
+const (
+	// RepeatedFirstAnnounces counts all that Transmission moves after it has sent its first announce with bytes again.
+	RepeatedFirstAnnounces = Rule(Level7)
+
+	// ZerosCanBeLate lets an old tracker id show that an announce without bytes is late, as it does for any other.
+	ZerosCanBeLate = Rule(Level7)
+)
