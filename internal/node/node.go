@@ -121,7 +121,9 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 		return err
 	}
 	defer n.keepBudget()()
-	if err := n.join(); err != nil {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if err := n.join(stop); err != nil {
 		return err
 	}
 	n.layout = n.cluster.Layout
@@ -158,14 +160,17 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 
 	select {
 	case <-ctx.Done():
+		if cause := context.Cause(ctx); errors.Is(cause, pagefile.ErrUnreadable) {
+			return cause
+		}
 		n.logger.Info("stopping")
 	case <-n.cluster.Done(): // closing it returns the cause
 	}
 	return nil
 }
 
-// join opens the data directory and starts replicating.
-func (n *node) join() error {
+// join opens the data directory and starts replicating. stop ends Run.
+func (n *node) join(stop func(error)) error {
 	c, err := ClusterConfig(n.settings)
 	if err != nil {
 		return err
@@ -180,7 +185,7 @@ func (n *node) join() error {
 	c.UpgradeHold = holdFilesOf(n.settings).read
 	c.Logger, c.Metrics, c.DirectoryLease = n.logger, n.metrics, frontend.LeaseTime
 	newStateMachine := pipeline.StateMachines(c.Layout, n.settings.Cluster.Policy())
-	pages := pagefile.New(n.settings.DataDir, n.logger)
+	pages := pagefile.New(n.settings.DataDir, n.logger, stop)
 	n.cluster, err = cluster.Start(c, func(group fsm.Group, archive fsm.Archive) fsm.StateMachine {
 		m := newStateMachine(group, archive)
 		if local, ok := m.(*directory.Directory); ok {

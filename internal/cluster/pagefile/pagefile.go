@@ -7,6 +7,7 @@
 package pagefile
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
@@ -21,12 +22,16 @@ import (
 // only a restore is fast enough to cause.
 const writesMax = 64
 
+// ErrUnreadable is a fault of the disk, which a restart mends.
+var ErrUnreadable = errors.New("the disk has not given old peer records back, so this node must be restarted to load them anew")
+
 // File implements fsm.Pages.
 type File struct {
-	open    func() (*os.File, error)
-	logger  *slog.Logger
-	writing chan struct{}
-	warn    sync.Once
+	open     func() (*os.File, error)
+	logger   *slog.Logger
+	stopNode func(error)
+	writing  chan struct{}
+	warn     sync.Once
 
 	mu    sync.Mutex
 	slots int64
@@ -34,7 +39,8 @@ type File struct {
 }
 
 // New returns a File on the file system of dir. It touches that only once it has a page to keep.
-func New(dir string, logger *slog.Logger) *File {
+// If it cannot read one back, it calls stopNode with an error that is an ErrUnreadable.
+func New(dir string, logger *slog.Logger, stopNode func(error)) *File {
 	open := func() (*os.File, error) {
 		file, err := os.CreateTemp(dir, "pages-*.tmp")
 		if err != nil {
@@ -42,7 +48,7 @@ func New(dir string, logger *slog.Logger) *File {
 		}
 		return file, os.Remove(file.Name())
 	}
-	return &File{open: sync.OnceValues(open), logger: logger, writing: make(chan struct{}, writesMax)}
+	return &File{open: sync.OnceValues(open), logger: logger, stopNode: stopNode, writing: make(chan struct{}, writesMax)}
 }
 
 type page struct {
@@ -107,7 +113,8 @@ func (p *page) write(bytes []byte) {
 }
 
 // Read implements fsm.Page. A replica that went on without its state would differ
-// from the others, so a failure ends the process, which then restores from its snapshots.
+// from the others, so a failure ends the call with a panic. That alone would stop only this replica, and for good.
+// So it stops the node too, which restores from its snapshots at its next start.
 func (p *page) Read(dst []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -121,6 +128,8 @@ func (p *page) Read(dst []byte) {
 		err = fsm.ErrDamaged
 	}
 	if err != nil {
-		panic(fmt.Errorf("reading old peer records: %w", err))
+		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+		p.file.stopNode(err)
+		panic(err)
 	}
 }

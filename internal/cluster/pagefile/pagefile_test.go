@@ -2,6 +2,7 @@ package pagefile
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -11,7 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-func create(dir string) *File { return New(dir, slog.New(slog.DiscardHandler)) }
+func create(dir string) *File { return New(dir, slog.New(slog.DiscardHandler), func(error) {}) }
 
 func TestPagesReadBackAndTheirRoomIsUsedAgain(t *testing.T) {
 	const live, ever = 20, 2000
@@ -58,14 +59,15 @@ func TestAPageThatCannotBeWrittenStaysInMemory(t *testing.T) {
 	}
 }
 
-func TestDamageIsNeverRead(t *testing.T) {
-	f := create(t.TempDir())
+func TestDamageIsNeverReadAndStopsTheNode(t *testing.T) {
+	var stopped error
+	f := New(t.TempDir(), slog.New(slog.DiscardHandler), func(err error) { stopped = err })
 	p := keepAndWait(f, 7)
 	file, _ := f.open()
 	_, _ = file.WriteAt([]byte{8}, 0)
 	defer func() {
-		if recover() == nil {
-			t.Error("a changed byte was read")
+		if recovered := recover(); recovered == nil || !errors.Is(stopped, ErrUnreadable) {
+			t.Errorf("the read ended with %v, and the node with %v", recovered, stopped)
 		}
 	}()
 	p.Read([]byte{0})

@@ -168,8 +168,16 @@ func (r *Record) KeepsBan() bool { return r.Standing == Convicted || r.v2.KeepsB
 // Void removes a revoked witness host's evidence, makes up for what that cost the
 // member, and reports whether there was any. To preview, call it on a copy.
 func (r *Record) Void(host model.HostID, policy *model.Policy) (Entry, bool) {
+	return r.VoidNamed(host, ruling.Denied{}, policy)
+}
+
+// Denies reports whether a host has denied any bytes that may still be unbacked. It needs an upgraded record.
+func (r *Record) Denies(host model.HostID) bool { return r.v2.Denies(host) }
+
+// VoidNamed is Void for whoever knows what has become of the bytes that the host denied.
+func (r *Record) VoidNamed(host model.HostID, named ruling.Denied, policy *model.Policy) (Entry, bool) {
 	if r.converted {
-		return r.second().Void(host, policy)
+		return r.second().Void(host, named, policy)
 	}
 	return r.first().Void(host, policy)
 }

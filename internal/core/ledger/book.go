@@ -103,6 +103,11 @@ func (b *book) of(hash model.InfoHash) (positions []int) {
 	return positions
 }
 
+// ofWindow is of for one window.
+func (b *book) ofWindow(hash model.InfoHash, windowMs int64) []int {
+	return slices.DeleteFunc(b.of(hash), func(i int) bool { return b.list[i].windowMs != windowMs })
+}
+
 // take removes up to so many bytes of a portion, oldest first, and appends them to taken.
 func (b *book) take(taken holdList, bytes int64, p portion) holdList {
 	for bytes = min(bytes, b.sums[p]); bytes > 0; {

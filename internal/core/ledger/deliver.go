@@ -68,6 +68,7 @@ func (s *Shard) judgeFinding(at fsm.Stamp, finding *evidence.Finding, siteIDChan
 	s.beginStep(step, at, finding)
 	step.siteIDChangedMs = siteIDChangedMs
 	if taken := s.takeWith(account, step, mayConvict); taken {
+		s.voidLateDenials(account, finding, at.AtMs)
 		s.reviewClaims(account, finding, at.AtMs)
 		s.saveEncoded(at.AtMs, account)
 	}

@@ -23,7 +23,7 @@ const (
 	advanced
 	unheld
 	pardoned
-	// released were paid by staff, and count as unheld.
+	// released were paid by staff, or from level 7 by the observing stage, and count as unheld.
 	released
 )
 

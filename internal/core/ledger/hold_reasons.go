@@ -81,21 +81,18 @@ func (w *holdWatch) opened(m *move) {
 }
 
 // explain gives the hold of a step's own claim its reason.
-func (w *holdWatch) explain(own *hold, step *Step) {
-	if w == nil {
-		return
-	}
+func (h *hold) explain(step *Step) {
 	v, f := &step.Outcome.Verdict, &step.Finding
-	own.heldAtMs, own.reason = step.AtMs, holdReason{
+	h.heldAtMs, h.reason = step.AtMs, holdReason{
 		code: holdreason.Of(v.Hold), tiny: f.Claimed < TinyClaimBytes,
 		unproved:  v.Hold == evidence.HoldUnproved || f.Hold == evidence.HoldUnproved,
 		uncounted: holdreason.Of(v.Hold) == holdreason.DownloadsNotCounted || holdreason.Of(f.Hold) == holdreason.DownloadsNotCounted,
 	}
 	switch {
 	case step.Kind == StepSalvaged:
-		own.reason.code = holdreason.TrackerOutage
+		h.reason.code = holdreason.TrackerOutage
 	case v.AtBar || v.Convicted: // the code is for when the stop has ended, and the backed bytes are paid
-		own.reason.code = holdreason.Of(f.Hold)
+		h.reason.code = holdreason.Of(f.Hold)
 	}
 }
 

@@ -106,6 +106,8 @@ type holds struct {
 	heldBook, lostBook *book
 	// departed is nil until the first step of feature level 5 that moves any.
 	departed *departures
+	// denials is nil while no machine has denied any under model.NamedDenials.
+	denials *denials
 	// watch is set only during a step of the ledger's own.
 	watch *holdWatch
 }
@@ -116,9 +118,20 @@ func (h *holds) clone() holds {
 	return holds{held: live(h.held), lost: live(h.lost), owed: h.owed}
 }
 
+// books returns those of the held and the lost list. One that is made here edits the list in place, but cannot add to it.
+func (h *holds) books() (held, lost *book) {
+	if held, lost = h.heldBook, h.lostBook; held == nil {
+		held = bookOf(h.held)
+	}
+	if lost == nil {
+		lost = bookOf(h.lost)
+	}
+	return held, lost
+}
+
 func (h *holds) count() int { return len(h.held) + len(h.lost) + len(h.owed) }
 
-func (h *holds) empty() bool { return h.count() == 0 && h.departed.empty() }
+func (h *holds) empty() bool { return h.count() == 0 && h.departed.empty() && h.denials == nil }
 
 func (h *holds) code(c *codec.Coder) {
 	for _, list := range [...]*holdList{&h.held, &h.lost} {
@@ -130,6 +143,9 @@ func (h *holds) code(c *codec.Coder) {
 	codec.Slice(c, (*[]hold)(&h.owed))
 	if c.AtLevel(5) {
 		codec.Optional(c, &h.departed)
+	}
+	if c.AtLevel(7) {
+		codec.Optional(c, &h.denials)
 	}
 }
 

@@ -124,9 +124,9 @@ type VoidPage = Page[VoidEffect, *VoidEffect]
 var PreviewVoid = fsm.Query(10, func(s *Shard, r *VoidRequest) (page VoidPage, _ error) {
 	page.fill(s.accounts.rows, r.From, func(next uint64) bool { return next-r.From == sweepRowsMax }, func(row *row) {
 		account := s.accounts.at(row)
-		before := account.Record
-		if entry, affected := account.Void(r.Host, s.policy()); affected {
-			page.Items = append(page.Items, VoidEffect{account.Member, before.Standing, account.Standing, s.previewAward(&before, &account, entry)})
+		before := account.Standing
+		if awarded, affected := s.previewVoid(&account, r.Host); affected {
+			page.Items = append(page.Items, VoidEffect{account.Member, before, account.Standing, awarded})
 		}
 	})
 	return page, nil

@@ -18,7 +18,9 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 	switch step.Kind {
 	case StepFinding:
 		if found = h.matchRelease(&step.Finding); found != nil {
-			step.Cover = &found.cover
+			if step.Cover = &found.cover; policy.Follows(model.NamedDenials) {
+				step.Cover.Released = found.released
+			}
 		}
 		if excused := h.excuseOfReleased(&step.Finding); excused != 0 {
 			step.Cover = cmp.Or(step.Cover, new(ruling.Cover))
@@ -26,6 +28,10 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 		}
 	case StepPardon:
 		step.Unpaid = h.newest(step.Unpaid.Bytes, before)
+	case StepVoid:
+		if policy.Follows(model.NamedDenials) && before.Denies(step.Host) {
+			step.Cover = &ruling.Cover{Denied: h.believe(step.Host)}
+		}
 	default:
 	}
 	judged()
@@ -36,8 +42,10 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 	if h.departed == nil {
 		h.begin(before, step)
 	}
-	transfers = h.priceNamed(before, after, step, found)
-	h.departed.sweep(step.AtMs, policy)
+	transfers = h.priceNamed(before, after, step, found, policy)
+	if h.departed.sweep(step.AtMs, policy); policy.Follows(model.NamedDenials) {
+		h.followDenials(step, after.Unbacked())
+	}
 	return transfers, true
 }
 
@@ -73,10 +81,33 @@ func (h *holds) newest(bytes int64, record *judge.Record) ruling.Rest {
 	return ruling.Rest{Bytes: bytes, BackedHeld: backed(h.held, bytes), BackedLost: backed(h.lost, bytes-record.JudgedHeld())}
 }
 
-func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match) []Transfer {
-	m, later := h.open(before, &step.Finding), &step.Outcome.Later
-	if h.watch.opened(&m); step.Kind == StepRelease {
-		return h.payRelease(&m, after, step)
+func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match, policy *model.Policy) []Transfer {
+	m := h.open(before, &step.Finding)
+	h.watch.opened(&m)
+	transfers := h.moveNamed(&m, before, after, step, found, policy)
+	if len(m.credited) > 0 && policy.Follows(model.HoldsKeepTheirAges) {
+		m.correctAges(before, after, step, policy)
+	}
+	return transfers
+}
+
+// correctAges replaces the judge's guess at which bytes the step has paid.
+func (m *move) correctAges(before, after *judge.Record, step *Step, policy *model.Policy) {
+	var departed []ruling.Departed
+	for _, part := range slices.Concat(m.credited, m.forfeited) {
+		if part.judgedBefore < before.Judged { // and so is no part of the step's own claim
+			departed = append(departed, ruling.Departed{HeldAtMs: part.heldAtMs, Bytes: part.bytes})
+		}
+	}
+	if step.Ages = before.AgesAfter(departed, &after.Balance, m.f.WindowStartMs, policy, step.AtMs); step.Ages != nil {
+		after.SetAges(*step.Ages)
+	}
+}
+
+func (h *holds) moveNamed(m *move, before, after *judge.Record, step *Step, found *match, policy *model.Policy) []Transfer {
+	later := &step.Outcome.Later
+	if step.Kind == StepRelease {
+		return h.payRelease(m, after, step)
 	}
 	if step.Kind == StepPardon {
 		m.credited, m.compensated = m.held.take(nil, later.Credited, anyBytes), m.lost.take(nil, before.Lost()-after.Lost(), anyBytes)
@@ -87,9 +118,10 @@ func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match
 			h.departed.pardon()
 			h.departed.add(pardoned, m.credited...)
 		}
-		return h.close(&m, after, step)
+		return h.close(m, after, step)
 	}
-	backed, surplus := after.Owed()-before.Owed(), advanced
+	marked := step.denied()
+	backed, surplus := after.Owed()-before.Owed()-marked.Held-marked.Lost, advanced
 	m.credited = m.held.take(nil, min(later.Credited, -backed), backedBytes)
 	if found != nil {
 		h.departed.set(m.f.InfoHash, found.lots)
@@ -104,11 +136,17 @@ func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match
 	}
 	own := step.hold(after.Judged - before.Judged)
 	own.judgedBefore = before.Judged
-	h.watch.explain(&own, step)
+	if policy.Follows(model.HoldReasons) {
+		own.explain(step)
+	}
 	unbacked := own.split(step.Outcome.Credit.Credited)
 	unbacked.split(max(0, min(m.f.Backed, unbacked.bytes)))
 	h.departed.add(advanced, unbacked.split(max(0, min(after.Advanced()-before.Advanced()+m.repaid, unbacked.bytes))))
-	h.departed.add(unheld, unbacked)
+	if policy.Follows(model.NamedDenials) { // the rest was paid by the observing stage
+		h.departed.add(released, unbacked)
+	} else {
+		h.departed.add(unheld, unbacked)
+	}
 
 	m.classify(&own, backed, step)
 	backedLate := len(m.credited)
@@ -118,7 +156,7 @@ func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match
 		lost.split(lost.backed)
 		h.departed.add(unheld, lost)
 	}
-	transfers := h.close(&m, after, step)
+	transfers := h.close(m, after, step)
 	if before.Advanced() > 0 || step.Kind != StepFinding { // a repaid advance pays other torrents' bytes
 		return transfers
 	}
@@ -159,17 +197,14 @@ func nameReleased(transfers []Transfer, step *Step) []Transfer {
 // releaseFound credits up to so many of the held bytes that a match has found. If credit is stopped, it marks up to owed of
 // them as backed instead, and then forfeited ones of the windows that the finding names. It returns how many it has marked.
 func (m *move) releaseFound(found *match, credited, owed int64) (marked int64) {
-	ofWindow := func(b *book, windowMs int64) []int {
-		return slices.DeleteFunc(b.of(m.f.InfoHash), func(i int) bool { return b.list[i].windowMs != windowMs })
-	}
 	mark := func(b *book, l lot) {
 		if bytes := min(l.bytes, owed-marked); bytes > 0 {
-			marked += bytes - b.back(slices.Values(ofWindow(b, l.windowMs)), bytes)
+			marked += bytes - b.back(slices.Values(b.ofWindow(m.f.InfoHash, l.windowMs)), bytes)
 		}
 	}
 	for _, l := range found.held {
 		mark(m.held, l)
-		for _, i := range ofWindow(m.held, l.windowMs) {
+		for _, i := range m.held.ofWindow(m.f.InfoHash, l.windowMs) {
 			if bytes := min(credited, l.bytes, m.held.list[i].bytes); bytes > 0 {
 				m.credited, credited, l.bytes = append(m.credited, m.held.split(i, bytes)), credited-bytes, l.bytes-bytes
 			}

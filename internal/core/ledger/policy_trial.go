@@ -73,9 +73,9 @@ func (s *StoredStep) policyAmong(policies []model.Policy) (model.Policy, error) 
 
 // forgetHolds drops what fits only the holds that the member really had.
 func (s *Step) forgetHolds() {
-	s.Price = nil       // no Outcome depends on it
-	if s.Cover != nil { // of which only the pardons are the same under any policy
-		s.Cover = &ruling.Cover{Pardoned: s.Cover.Pardoned, Excused: s.Cover.Excused, Pooled: true}
+	s.Price, s.Ages = nil, nil // no Outcome depends on the price, and the judge guesses the ages
+	if s.Cover != nil {        // of which only the pardons are the same under any policy
+		s.Cover = &ruling.Cover{Pardoned: s.Cover.Pardoned, Excused: s.Cover.Excused, Pooled: true, Denied: s.Cover.Denied}
 	}
 }
 

@@ -120,13 +120,8 @@ func (m *move) price(owed int64) ruling.Price {
 // open makes the lists agree with the record. They lack what was withheld below feature level 3, or at
 // that level without the transfer feed or past holdsMax. Those bytes count as the oldest.
 func (h *holds) open(record *judge.Record, f *evidence.Finding) move {
-	m := move{held: h.heldBook, lost: h.lostBook, f: f}
-	if m.held == nil {
-		m.held = bookOf(h.held)
-	}
-	if m.lost == nil {
-		m.lost = bookOf(h.lost)
-	}
+	m := move{f: f}
+	m.held, m.lost = h.books()
 	pool := record.PriceOf(new(judge.Entry))
 	rest := model.Add(pool.Held, pool.Lost) - model.Add(m.held.worth(), model.Add(m.lost.worth(), h.owed.worth()))
 	held, lost := record.JudgedHeld()-m.held.bytes(), record.Lost()-m.lost.bytes()
@@ -250,15 +245,32 @@ func (m *move) transfers(awarded int64) (transfers []Transfer) {
 	return transfers
 }
 
+// previewVoid revokes a machine on a copy of an account. It returns what that awards, and whether any evidence rests on the machine.
+func (s *Shard) previewVoid(account *Account, host model.HostID) (awarded int64, affected bool) {
+	before, h := account.Record, s.holds[account.Member]
+	if !s.policy().Follows(model.NamedDenials) || !account.Denies(host) {
+		entry, affected := account.Void(host, s.policy())
+		if affected {
+			awarded = s.previewAward(&before, account, entry)
+		}
+		return awarded, affected
+	}
+	step := Step{Kind: StepVoid, Host: host}
+	new(h.cloneWhole()).judgeNamed(&before, &account.Record, &step, s.policy(), func() {
+		step.Outcome.Later, affected = account.VoidNamed(host, step.denied(), s.policy())
+	})
+	return step.Outcome.Later.Awarded, affected
+}
+
 // previewAward returns what a step on a copy of an account has awarded, at the price of its holds.
 func (s *Shard) previewAward(before *judge.Record, account *Account, later judge.Entry) int64 {
 	step := Step{Outcome: judge.Outcome{Later: later}}
 	switch h := new(s.holds[account.Member]).clone(); {
 	case later.Cause == ruling.CausePardon && s.policy().Follows(model.NamedReleases):
 		step.Kind = StepPardon
-		h.priceNamed(before, &account.Record, &step, nil)
+		h.priceNamed(before, &account.Record, &step, nil, s.policy())
 	case s.policy().Follows(model.NamedReleases):
-		h.priceNamed(before, &account.Record, &step, nil)
+		h.priceNamed(before, &account.Record, &step, nil, s.policy())
 	case s.policy().Follows(model.TotalsByTorrent):
 		h.priceAtLevel4(before, &account.Record, &step)
 	}

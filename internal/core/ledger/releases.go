@@ -1,18 +1,22 @@
 package ledger
 
 import (
+	"cmp"
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // match is one finding's late backing, divided among its torrent's lots before the judge sees it.
 type match struct {
 	cover ruling.Cover
-	// held is what it backs of the bytes that are still held, and believed of those with that fate.
-	held     []lot
-	believed int64
+	// held is what it backs of the bytes that are still held, and the next two of those with these fates.
+	held               []lot
+	believed, released int64
 	// wanted is the backing that is not yet placed, and lots what it has not taken.
 	wanted, lots []lot
 }
@@ -22,31 +26,52 @@ func (h *holds) matchRelease(f *evidence.Finding) *match {
 	if f.Released <= 0 || h.departed.empty() {
 		return nil
 	}
-	m := &match{wanted: releasesOf(f), lots: slices.Clone(h.departed.byTorrent[f.InfoHash])}
-	held, excused := h.heldBook, min(0, f.Excused)
-	if held == nil {
-		held = &book{list: h.held}
+	m, excused := &match{wanted: releasesOf(f), lots: h.lotsOf(f.InfoHash)}, min(0, f.Excused)
+	for own := range h.heldOf(f.InfoHash) {
+		excused = min(0, excused+own.excused)
 	}
-	for _, i := range held.of(f.InfoHash) {
-		own := &held.list[i]
-		m.lots, excused = append(m.lots, lot{own.windowMs, own.percent(), own.bytes - own.backed, stillHeld}), min(0, excused+own.excused)
-	}
-	slices.SortStableFunc(m.lots, byWindow)
-
 	// An advance whose excuse the finding withdraws is repaid before any other byte of its window is paid.
 	m.place(-excused, func(wanted, l *lot) bool { return l.windowMs == wanted.windowMs && l.fate == advanced })
-	m.place(f.Released, func(wanted, l *lot) bool { return l.windowMs == wanted.windowMs })
-	m.cover.Pooled = slices.ContainsFunc(m.wanted, func(l lot) bool { return l.bytes > 0 && l.windowMs < h.departed.pooledToMs })
+	m.placeAll(h.departed.pooledToMs)
+	return m
+}
+
+// heldOf yields the holds of one torrent, oldest first.
+func (h *holds) heldOf(hash model.InfoHash) iter.Seq[*hold] {
+	return func(yield func(*hold) bool) {
+		held := cmp.Or(h.heldBook, &book{list: h.held})
+		for _, i := range held.of(hash) {
+			if !yield(&held.list[i]) {
+				return
+			}
+		}
+	}
+}
+
+// lotsOf returns a copy of one torrent's unbacked bytes, held or not, by window.
+func (h *holds) lotsOf(hash model.InfoHash) []lot {
+	lots := slices.Clone(h.departed.byTorrent[hash])
+	for own := range h.heldOf(hash) {
+		lots = append(lots, lot{own.windowMs, own.percent(), own.bytes - own.backed, stillHeld})
+	}
+	slices.SortStableFunc(lots, byWindow)
+	return lots
+}
+
+// placeAll gives the wanted bytes to the lots that fit them best, and leaves in lots the departures that remain.
+func (m *match) placeAll(pooledToMs int64) {
+	const all = math.MaxInt64
+	m.place(all, func(wanted, l *lot) bool { return l.windowMs == wanted.windowMs })
+	m.cover.Pooled = slices.ContainsFunc(m.wanted, func(l lot) bool { return l.bytes > 0 && l.windowMs < pooledToMs })
 	// The scorer names merged claims by the first window, and the ledger by a later one. Both keep multipliers apart if they can.
-	m.place(f.Released, func(wanted, l *lot) bool { return l.percent == wanted.percent && l.windowMs > wanted.windowMs })
+	m.place(all, func(wanted, l *lot) bool { return l.percent == wanted.percent && l.windowMs > wanted.windowMs })
 	slices.SortStableFunc(m.lots, byFate)
-	m.place(f.Released, func(wanted, l *lot) bool { return l.percent == wanted.percent })
-	m.place(f.Released, func(_, _ *lot) bool { return true })
+	m.place(all, func(wanted, l *lot) bool { return l.percent == wanted.percent })
+	m.place(all, func(_, _ *lot) bool { return true })
 	for _, forgotten := range m.wanted {
 		m.cover.Unheld += forgotten.bytes
 	}
 	m.lots = slices.DeleteFunc(m.lots, func(l lot) bool { return l.fate == stillHeld || l.bytes == 0 })
-	return m
 }
 
 // releasesOf returns parts that add up to f.Released. One that names no window has window zero.
@@ -79,8 +104,10 @@ func (m *match) place(most int64, fits func(wanted, l *lot) bool) {
 				m.believed += bytes
 			case advanced:
 				m.cover.Advanced += bytes
-			case unheld, released:
+			case unheld:
 				m.cover.Unheld += bytes
+			case released:
+				m.cover.Unheld, m.released = m.cover.Unheld+bytes, m.released+bytes
 			case pardoned:
 				m.cover.Pardoned += bytes
 			}

@@ -89,7 +89,7 @@ func (r *Replayer) judge(recorded *Step, policy *model.Policy) judge.Outcome {
 		return recorded.judge(&r.record, policy)
 	}
 	step, before := *recorded, r.record
-	step.Cover, step.Price = nil, nil
+	step.Cover, step.Price, step.Ages = nil, nil, nil
 	r.holds.judgeNamed(&before, &r.record, &step, policy, func() { step.Outcome = step.judge(&r.record, policy) })
 	if r.holds.empty() {
 		*r.holds = holds{}

@@ -85,13 +85,8 @@ func (h *holds) excuseOfReleased(f *evidence.Finding) int64 {
 	if byFate[released] == 0 {
 		return 0
 	}
-	held := h.heldBook
-	if held == nil {
-		held = &book{list: h.held}
-	}
 	room, excused := max(0, f.Claimed-f.Backed), model.Add(max(0, f.Released), byFate[advanced])
-	for _, i := range held.of(f.InfoHash) {
-		own := &held.list[i]
+	for own := range h.heldOf(f.InfoHash) {
 		room, excused = model.Add(room, own.bytes-own.backed-own.excused), model.Add(excused, own.excused)
 	}
 	if f.Excused < 0 {

@@ -19,6 +19,8 @@ const (
 	stepVersionWithRows = 16
 	// stepVersionWithNames marks one with what feature level 5 adds to those.
 	stepVersionWithNames = 17
+	// stepVersionWithAges marks one that has Ages too.
+	stepVersionWithAges = 18
 	// checkpointSteps is how often a step holds the member's whole previous record.
 	// The steps between get theirs by replay from there, checked by a digest.
 	checkpointSteps, firstCheckpointSteps = 128, 32 // with model.Policy.CompactHistory, and without
@@ -133,8 +135,11 @@ type Step struct {
 	// Unpaid is the bytes that a pardon leaves withheld, since staff were not shown them.
 	Unpaid ruling.Rest
 	// From feature level 5, Cover is what had become of the bytes that the Finding releases, if the member had any that were not held.
+	// From level 7 a StepVoid has one for the bytes that its Host denied.
 	Cover   *ruling.Cover
 	opening *opening
+	// From feature level 7, Ages is set where the judge has taken other bytes for paid than the holds have.
+	Ages *ruling.Ages
 
 	Outcome judge.Outcome
 	After   Totals
@@ -154,8 +159,14 @@ func (s *Step) Code(c *codec.Coder) {
 	if s.named {
 		version = stepVersionWithNames
 	}
-	version = codec.VersionUpTo(c, "history step", version, stepVersionWithNames)
-	if version == stepVersionWithNames {
+	if s.Ages != nil {
+		version = stepVersionWithAges
+	}
+	version = codec.VersionUpTo(c, "history step", version, stepVersionWithAges)
+	if version == stepVersionWithAges {
+		codec.Optional(c, &s.Ages)
+	}
+	if version >= stepVersionWithNames {
 		s.codeNames(c)
 	}
 	if version >= stepVersionWithRows {
@@ -235,7 +246,7 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	case StepDismissal:
 		record.Dismiss()
 	case StepVoid:
-		outcome.Later, _ = record.Void(s.Host, policy)
+		outcome.Later, _ = record.VoidNamed(s.Host, s.denied(), policy)
 	case StepExpiry:
 		outcome.Later = record.Expire(policy, s.AtMs)
 	case StepRelease:
@@ -254,7 +265,18 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	if s.Price != nil {
 		record.Reprice(&outcome.Later, *s.Price)
 	}
+	if s.Ages != nil {
+		record.SetAges(*s.Ages)
+	}
 	return outcome
+}
+
+// denied is for a StepVoid.
+func (s *Step) denied() ruling.Denied {
+	if s.Cover == nil {
+		return ruling.Denied{}
+	}
+	return s.Cover.Denied
 }
 
 // take runs a step on an account and adds it to the history, unless nothing came
@@ -274,7 +296,7 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 		}
 	})
 	later = s.oldHolds.name(account.Member, step, later)
-	step.named = needed && (step.Cover != nil || step.opening != nil || step.Unpaid.Bytes != 0 || step.siteIDChangedMs != 0)
+	step.named = needed && (step.Cover != nil || step.Ages != nil || step.opening != nil || step.Unpaid.Bytes != 0 || step.siteIDChangedMs != 0)
 	s.encodeRecord(&account.Record)
 	if !step.Outcome.HasVerdict && step.Actor == "" && !needed {
 		s.scratch = codec.Append(s.scratch[:0], before)

@@ -13,6 +13,18 @@ type Cover struct {
 	Pooled bool
 	// Excused is, from feature level 6, the part of the finding's change of excuses that is for bytes which staff have released.
 	Excused int64
+	// Released is, from feature level 7, the part of Unheld that staff or the observing stage have paid.
+	Released int64
+	// Denied takes the place of all those in the cover of a revocation.
+	Denied Denied
+}
+
+// Denied says what has become of the bytes that a revoked machine has denied, and that nothing has backed since.
+type Denied struct {
+	// Held and Lost are still withheld. Advanced were paid by the allowance, and Paid by staff or by the observing stage.
+	Held, Lost, Advanced, Paid int64
+	// Named is how much of the record's own sum these stand for. The rest was denied below feature level 7.
+	Named int64
 }
 
 // Code implements codec.Value.
@@ -20,9 +32,17 @@ func (v *Cover) Code(c *codec.Coder) {
 	codec.Int(c, &v.Advanced)
 	codec.Int(c, &v.Unheld)
 	codec.Int(c, &v.Pardoned)
-	excuses := v.Excused != 0
-	if codec.Flags(c, &v.Pooled, &excuses); excuses {
+	excuses, released, denied := v.Excused != 0, v.Released != 0, v.Denied != Denied{}
+	if codec.Flags(c, &v.Pooled, &excuses, &released, &denied); excuses {
 		codec.Int(c, &v.Excused)
+	}
+	if released {
+		codec.Int(c, &v.Released)
+	}
+	if d := &v.Denied; denied {
+		for _, amount := range [...]*int64{&d.Held, &d.Lost, &d.Advanced, &d.Paid, &d.Named} {
+			codec.Int(c, amount)
+		}
 	}
 }
 

@@ -72,6 +72,14 @@ type grant struct {
 	cover *ruling.Cover
 }
 
+// unheldButPaid returns the part of unheld that is known to be paid.
+func (g *grant) unheldButPaid() int64 {
+	if g.cover == nil {
+		return 0
+	}
+	return g.cover.Released
+}
+
 // grant bounds a finding by the record, since no finding may back more than was claimed.
 func (b *backing) grant(f *evidence.Finding, cover *ruling.Cover, pending int64) grant {
 	claimed, released := within(f.Claimed, pending), f.Released

@@ -190,6 +190,7 @@ func TestRevokingALyingHostPaysItsVictims(t *testing.T) {
 	m.wantStanding(judge.Good, "")
 	// This was scored before the revocation.
 	m.claim(denied)
+	m.revoke(1) // as the ledger does
 	m.wantAwarded(1900 * miB)
 	if m.revoke(1) || m.Prior(1).MemberBelief.Witness != (evidence.Likelihoods{}) {
 		t.Errorf("something of the host is left: %+v", m.Prior(1))

@@ -5,6 +5,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"slices"
 )
 
 // Referral says what about the member only staff can decide.
@@ -71,10 +72,15 @@ func (s *State) KeepsBan() bool {
 	return s.referral == ruling.ReferralBanned || s.referral == ruling.ReferralEarlierConviction
 }
 
+// Denies reports whether a host has denied any bytes that may still be unbacked.
+func (s *State) Denies(host model.HostID) bool {
+	return slices.ContainsFunc(s.hosts.denials, func(d denial) bool { return d.host == host })
+}
+
 // Void removes a revoked host's evidence, and reports whether there was any. It pays for
 // the bytes that the host denied. A conviction that no longer stands is lifted, and the
 // backed bytes that it cost are made up for.
-func (r *Record) Void(host model.HostID, policy *model.Policy) (ruling.Entry, bool) {
+func (r *Record) Void(host model.HostID, named ruling.Denied, policy *model.Policy) (ruling.Entry, bool) {
 	entry := ruling.Entry{Cause: ruling.CauseVoid}
 	denied, observed := r.hosts.void(host)
 	observed = r.evasions.remove(func(seen observation) bool { return seen.host == host }) || observed
@@ -89,7 +95,8 @@ func (r *Record) Void(host model.HostID, policy *model.Policy) (ruling.Entry, bo
 	if r.referral == ruling.ReferralRetesting && r.guilt.Status() == conviction.Below && policy.Follows(model.NewPasskeys) {
 		r.referral = ruling.ReferralNone
 	}
-	r.believe(&entry, denied, policy)
+	r.believeNamed(named)
+	r.believe(&entry, denied-named.Named, policy)
 	r.reviewStanding()
 	return entry, true
 }
@@ -113,10 +120,33 @@ func (r *Record) believe(entry *ruling.Entry, denied int64, policy *model.Policy
 	}
 }
 
-// payRevokedDenials is for findings that arrive after their host's evidence was voided.
+// believeNamed counts the bytes as backed, and owes the member those that were not paid.
+func (r *Record) believeNamed(named ruling.Denied) {
+	b := &r.backing
+	believe := func(bytes int64) int64 {
+		bytes = within(bytes, b.unbacked-b.overCap-b.overSpeed)
+		b.unbacked -= bytes
+		r.streak.release(bytes)
+		return bytes
+	}
+	paid := believe(min(named.Paid, r.unheldBytes()))
+	held, lost := believe(min(named.Held, r.JudgedHeld()-b.owed+r.unheld.owed)), believe(min(named.Lost, r.Lost()-r.unheld.owed))
+	repaid := believe(min(named.Advanced, b.advanced))
+	if paid|held|lost|repaid == 0 {
+		return
+	}
+	b.advanced, b.excused = b.advanced-repaid, max(0, b.excused-repaid)
+	b.repayWorth(repaid)
+	r.refund(repaid)
+	b.owe(held+lost, r.AverageWorth(held+lost))
+	r.unheld.owed += lost
+	b.bound()
+}
+
+// payRevokedDenials is for findings that arrive after their host's evidence was voided. From level 7 the ledger voids it again instead.
 func (r *Record) payRevokedDenials(entry *ruling.Entry, f *evidence.Finding, policy *model.Policy) {
 	for _, seen := range f.Hosts {
-		if seen.Denied > 0 && policy.Revokes(seen.Host) {
+		if seen.Denied > 0 && policy.Revokes(seen.Host) && !policy.Follows(model.NamedDenials) {
 			denied, _ := r.hosts.void(seen.Host)
 			r.believe(entry, denied, policy)
 		}
