@@ -33,3 +33,7 @@ It takes 0.9 MB, and with it the logs reach 95% of the old counter's statements,
 ## Level 5
 
 `TestLevel5AppliesALogAsTheSixthReleaseDid` has those five kinds and a sixth, a community in which every release is freeleech, since level 6 changes how free downloads back uploads. A copy of 450a7c56 recorded them, and the unchanged release wrote the digests. Its 2,150 short logs are the first 24 KiB of up to six state machines from each of that release's tests of the core and the API. Together they take 6.8 MB.
+
+## Level 6
+
+`TestLevel6AppliesALogAsTheSeventhReleaseDid` has the same six kinds. A copy of cd65eb5f recorded them, and the unchanged release wrote the digests. Its 3,060 short logs are the first 6 KB of up to two state machines of each kind from each of that release's tests of the shards, the planner, the pipeline and the API. The simulated runs recorded no member shard, so only the real nodes' logs and the short ones pin the ledger. Together they take 3.5 MB.
