@@ -112,7 +112,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Recovery by a majority](recovery-by-a-majority.md)
 - [Incarnations](incarnations.md)
 - [Old disks, moved disks and the backup](old-disks-and-the-backup.md)
-- [A dead voter is suspended](a-dead-voter.md)
+- [A dead voter is suspended](a-dead-voter.md) **Superseded in part** by [one-notion-of-death](one-notion-of-death.md).
+- [One notion of a dead voter](one-notion-of-death.md)
 - [Replacing a voter](replacing-a-voter.md)
 - [Zones and five replicas](zones.md)
 - [Losing a provider](losing-a-provider.md)

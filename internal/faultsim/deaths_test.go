@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -24,10 +25,15 @@ type partners struct {
 // all run again, and must become whole with no operator and with exact totals.
 func playOutlived(t *testing.T, script func(partners)) {
 	t.Helper()
+	playOutlivedAt(t, levelSwitch{}, script)
+}
+
+func playOutlivedAt(t *testing.T, levels levelSwitch, script func(partners)) {
+	t.Helper()
 	t.Parallel()
 	for seed := range uint64(2) {
 		w := newWorld(rand.New(rand.NewPCG(seed, 9)), shape{
-			nodes: 3, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 3 * time.Second,
+			nodes: 3, upgrades: levels, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 3 * time.Second,
 		}, flagOptions())
 		err := w.direct(func(s *task) {
 			s.require("the cluster has started", s.whole)
@@ -133,32 +139,6 @@ func TestARebootBesideADeadNodeAndAnUnsavedChildNeedsNoOperator(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestKnownBugARebootJustAfterASplitBesideADeadNodeStopsTheChild(t *testing.T) {
-	playOutlived(t, func(p partners) {
-		p.split()
-		p.sleep(100 * time.Millisecond)
-		p.a.reboot()
-		p.sleep(6 * time.Second)
-		stream := p.offer(time.Second, p.a, p.b)
-		knownbug.ExpectUnsized(t, stream.refused == 0, "%d of %d announces are refused", stream.refused, len(stream.latencies))
-		p.expect(p.a.status().NeedsVouch, "the status asks for no vouch")
-		vouch(p.task, p.a)
-		p.expectServed(2*time.Second, p.a, p.b)
-	})
-}
-
-func TestKnownBugARebootAsADeadVoterIsReplacedNeedsAVouch(t *testing.T) {
-	playOutlived(t, func(p partners) {
-		p.dead.disk = newDisk()
-		p.dead.start()
-		p.awaitCount("learners_promoted", 5*time.Second)
-		p.a.reboot()
-		p.sleep(8 * time.Second)
-		knownbug.ExpectUnsized(t, !p.a.status().NeedsVouch, "the status asks for a vouch")
-		vouch(p.task, p.a)
-	})
 }
 
 func TestKnownBugANodeThatReturnsAfterASecondDeathMakesNoMajority(t *testing.T) {
@@ -267,7 +247,7 @@ func TestADiskThatHasMovedWritesNobodyOff(t *testing.T) {
 	})
 }
 
-// B starts once without its disk, so A waives the suspension for good.
+// B starts once without its disk, so A waives the suspension.
 func TestTheStatusAsksForAVouchIfThePartnerCannotClearADisk(t *testing.T) {
 	playOutlived(t, func(p partners) {
 		p.b.cutPower()
@@ -325,12 +305,16 @@ func TestAPartnerClearsNobodyOnceTheSuspendedVoterMayBeBack(t *testing.T) {
 	})
 }
 
-// The child's other voters are in doubt, so it needs the one that must first be sent its parent's log.
+// The child's other voters are in doubt. At feature level 6 it inherits no suspension, and so needs the one that must first be sent its parent's log.
 func TestASuspendedVoterReturnsToAParentWhoseChildHasNoLeader(t *testing.T) {
-	playOutlived(t, func(p partners) {
-		p.split()
-		p.a.reboot()
-		p.b.reboot()
-		p.sleep(5 * time.Second)
-	})
+	for name, levels := range map[string]levelSwitch{"at level 6": {model.Level6, model.Level6}, "at the newest level": {}} {
+		t.Run(name, func(t *testing.T) {
+			playOutlivedAt(t, levels, func(p partners) {
+				p.split()
+				p.a.reboot()
+				p.b.reboot()
+				p.sleep(5 * time.Second)
+			})
+		})
+	}
 }

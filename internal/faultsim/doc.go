@@ -39,4 +39,5 @@
 // also cuts off and destroys zones, loses two disks at once, changes the number of replicas, and rolls a disk back
 // while the one node that counts on it is silent. TestSplittingSeeds runs as many while torrent shards split, and
 // strikes within milliseconds of a split. TestOutlivingSeeds keeps one of three voters away until it is suspended, and then harms another.
+// TestReplacingSeeds does so as that voter is replaced, as its shard splits, or while its disk hangs.
 package faultsim

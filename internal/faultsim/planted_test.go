@@ -169,14 +169,14 @@ var zonedBugs = map[string][]bug{
 	}},
 	"TestASuspendedVoterReturnsToAParentWhoseChildHasNoLeader": {{
 		"a suspension that lasts until a child has a leader", progress, "cluster/replica/reconcile.go",
-		"case r.maybeReinstate():", "case !r.guardsChild() && r.maybeReinstate():",
+		"case r.maybeChangeSuspension():", "case !r.guardsChild() && r.maybeChangeSuspension():",
 	}},
 	"TestARebootBesideADeadNodeAndAnUnsavedChildNeedsNoOperator": {{
 		"a child that passes for lost before it is inherited", scenario, "cluster/replica/node_heartbeat.go",
 		"inherits, _ := h.inherits(g);", "inherits := false;",
 	}},
 	"TestASuspendedVoterThatIsBackCommitsNothingWithOnePartner": {{
-		"a suspended voter that still counts", durability, "cluster/replica/suspension.go",
+		"a suspended voter that still counts", durability, "cluster/replica/suspension_steps.go",
 		"return other == r.suspensions.inForce(&r.group.members).Voter", "return false",
 	}},
 	"TestAFloorSinksWhenItsOnlyHolderDies": {{

@@ -79,7 +79,7 @@ func (r *replica) hearBackup(index uint64) {
 // holds the others too, since they are on the same old disks, and would fork from the current ones.
 func (r *replica) heldByBackup() bool {
 	h, doubt := r.host, &r.recovery
-	if !doubt.mostAreUnproven(&r.group.members) {
+	if !doubt.mostAreUnproven(&r.group.members, r.state.ID) {
 		return false
 	}
 	unsettled := func(g *group) bool { return g.replica != nil && g.replica.lacksBackedUp() }
@@ -99,7 +99,7 @@ func (r *replica) heldByBackup() bool {
 // lacksBackedUp reports whether a backup has entries that neither this replica nor any that has answered it has.
 func (r *replica) lacksBackedUp() bool {
 	doubt := &r.recovery
-	if r.trust() != Recovering || doubt.backedUp <= r.log.last().Index || !doubt.mostAreUnproven(&r.group.members) {
+	if r.trust() != Recovering || doubt.backedUp <= r.log.last().Index || !doubt.mostAreUnproven(&r.group.members, r.state.ID) {
 		return false
 	}
 	for _, in := range doubt.answers {

@@ -42,7 +42,7 @@ func (h *Host) startChild(g *group, first state, half fsm.Half, campaigns bool) 
 	w := &worker{stateMachine: g.stateMachine}
 	start := func() *replica {
 		r := h.newReplica(g, first)
-		r.worker, r.timer.eager = w, campaigns
+		r.worker, r.timer.eager, r.suspensions.waived = w, campaigns, first.Waived
 		r.execute(func(fsm.StateMachine) {}, func() { r.reached(first.Commit) })
 		r.save(Record{})
 		if first.ID.spell() == h.spell {

@@ -170,8 +170,10 @@
 // of all the other voters without one, and then asks them all again. It also waits for those that an uncommitted change of
 // membership would add. The proof, in journal/recovery-by-a-majority.md, then does not cover a silent leader that has just left the group.
 //
-// If one of three voters has been dead for 30 s and nothing replaces it, its vote is suspended until it is back. A then needs only the
-// third voter's answer, and waits the 2 s of step 2. See suspension.
+// Once the roster has marked one of three voters dead, its vote is suspended until it is back or replaced. A then needs only the
+// third voter's answer, and waits the 2 s of step 2. See suspension. A node that is dead for its disk answers from memory instead.
+//
+// A lone voter waits for every node that has joined its cluster. See outgrown.go.
 //
 // If the voters that have not rebooted are too few to meet every majority, all the others may be older copies. Disks that
 // remember a continuous backup then wait for its follower, and stay in doubt if that is ahead of them. See BackupPositions.

@@ -267,6 +267,7 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 		if c.Err() == nil {
 			from.receiveInfo(&in)
 			h.hearHoldover(from, in.Holdover)
+			h.deaths.Hear(h.plan, in.Silences)
 		}
 	case tagBackupPositions:
 		var in BackupPositions

@@ -77,7 +77,7 @@ func (e modelEntry) encode(index uint8) *raftpb.Entry {
 	case reinstates:
 		kind, change = raftpb.EntryConfChange, &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum()}
 	case beginsSwap:
-		change = &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: []*raftpb.ConfChangeSingle{
+		change = &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Context: []byte(keepsSuspension), Changes: []*raftpb.ConfChangeSingle{
 			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(changeID(newcomer)))}, {Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: subject},
 		}}
 	case endsSwap:

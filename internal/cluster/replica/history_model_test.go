@@ -66,7 +66,11 @@ func (v *historyReplica) endInquiry() {
 }
 
 // historyBudget is what may still happen.
-type historyBudget struct{ elections, plain, suspensions, swaps, reboots, waivers uint8 }
+type historyBudget struct {
+	elections, plain, suspensions, swaps, reboots, waivers uint8
+	// replacing begins with the swap that replaces a suspended voter in the leader's log, which no search would get past otherwise.
+	replacing bool
+}
 
 type historyState struct {
 	replicas  [historyReplicas]historyReplica
@@ -84,6 +88,8 @@ const (
 	secretWaiver   flaw = "a suspension that is upheld although it was waived"
 	needlessWaiver flaw = "a waiver beside a partner that is not lost"
 	fedVoter       flaw = "a suspended voter that is still sent entries"
+	swapWelcome    flaw = "a voter that counts again while it is being replaced"
+	unfencedSwap   flaw = "a partner that clears a disk alone although the swap may have ended"
 )
 
 type historyModel struct {
@@ -103,6 +109,14 @@ func newHistoryModel(budget historyBudget, flaw flaw) (*historyModel, historySta
 		s.replicas[i] = historyReplica{term: 1, peak: 1, voted: true, log: s.committed}
 	}
 	s.replicas[0].role = leading
+	if budget.replacing {
+		m.size, s.committed = historyReplicas, s.committed.with(modelEntry{1, suspends, 2})
+		for _, i := range []int{0, 1, newcomer} {
+			s.replicas[i] = historyReplica{term: 1, peak: 1, voted: true, log: s.committed, commit: 1, heard: 1}
+		}
+		leader := &s.replicas[0]
+		leader.role, leader.log, leader.match = leading, s.committed.with(modelEntry{1, beginsSwap, 2}), [historyReplicas]uint8{1, 1, 0, 1}
+	}
 	return m, s
 }
 
@@ -118,6 +132,8 @@ func (m *historyModel) inForce(s *historyState, i int) suspension {
 	case m.flaw == lateShunning:
 		kept.logged = suspension{}
 	case m.flaw == earlyWelcome && own.members.Index > known.Index && own.members.Suspension.Voter == 0:
+		return suspension{}
+	case m.flaw == swapWelcome && known.joint():
 		return suspension{}
 	}
 	return kept.inForce(known)
@@ -314,8 +330,11 @@ func (m *historyModel) gossip(s historyState, i, j int) {
 
 func (m *historyModel) waive(s historyState, i int) {
 	v, current := &s.replicas[i], m.inForce(&s, i)
-	partner := current.partnerOf(changeID(i), s.membersAt(v.heard))
-	if s.left.waivers > 0 && partner != 0 && (partner == changeID(int(s.harmed)) || m.flaw == needlessWaiver) {
+	see := func(id ID) sighting {
+		return sighting{lost: id == changeID(int(s.harmed)) || m.flaw == needlessWaiver, waived: s.replicas[id.Node()-1].waived.long()}
+	}
+	kept := suspensions{logged: v.log.suspensions.logged, waived: v.waived.long()}
+	if s.left.waivers > 0 && kept.shouldWaive(changeID(i), s.membersAt(v.heard), see) {
 		s.left.waivers--
 		v.waived = shorten(current.position)
 		m.next(s)
@@ -346,15 +365,26 @@ func (m *historyModel) reboot(s historyState, i int) {
 	}
 }
 
+// harmAnother does not wait for a suspended voter, unless the suspension has been waived.
 func (m *historyModel) harmAnother(s historyState) {
 	members := s.membersAt(s.committed.last.index)
+	all, suspended := slices.Clone(s.replicas[:m.size]), members.Suspension
+	if suspended.Voter != 0 {
+		i := int(suspended.Voter.Node()) - 1
+		if all = slices.Delete(all, i, i+1); i == int(s.harmed) {
+			return
+		}
+	}
 	behind := func(v historyReplica) bool {
-		return v.inDoubt || v.belowFloor() || v.log != s.committed || uint64(v.commit) != members.Index || v.term != s.replicas[0].term
+		return v.inDoubt || v.belowFloor() || v.log != s.committed || uint64(v.commit) != members.Index || v.term != all[0].term ||
+			suspended.Voter != 0 && v.waived.long() == suspended.position
 	}
 	led := func(v historyReplica) bool { return v.role == leading }
-	if all := s.replicas[:m.size]; members.Suspension.Voter == 0 && !slices.ContainsFunc(all, behind) && slices.ContainsFunc(all, led) {
-		s.harmed = (s.harmed + 1) % roster.VotersMin
-		m.next(s)
+	if !slices.ContainsFunc(all, behind) && slices.ContainsFunc(all, led) {
+		for range 2 {
+			s.harmed = (s.harmed + 1) % roster.VotersMin
+			m.next(s)
+		}
 	}
 }
 
@@ -369,9 +399,11 @@ func (m *historyModel) tell(s *historyState, v *historyReplica) historyAnswer {
 		last = s.membersAt(v.heard)
 	case secretWaiver:
 		waived = position{}
+	case unfencedSwap:
+		told.proposed = nil
 	default:
 	}
-	told.upheld = shorten(upheld(last, waived))
+	told.upheld = shorten(upheld(s.membersAt(v.heard), last, waived))
 	return told
 }
 

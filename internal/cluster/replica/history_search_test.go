@@ -34,9 +34,9 @@ func searchHistories(budget historyBudget, flaw flaw) (m *historyModel, states i
 
 // walkHistories takes random steps within a budget that is too large to search. A step that spends some of it is
 // taken less often, so that the group gets somewhere between two faults.
-func walkHistories(walks int, flaw flaw) *historyModel {
+func walkHistories(walks int, replacing bool, flaw flaw) *historyModel {
 	const steps = 150
-	m, first := newHistoryModel(historyBudget{elections: 6, plain: 3, suspensions: 2, swaps: 1, reboots: 5, waivers: 2}, flaw)
+	m, first := newHistoryModel(historyBudget{elections: 6, plain: 3, suspensions: 2, swaps: 1, reboots: 5, waivers: 2, replacing: replacing}, flaw)
 	for walk := 0; walk < walks && m.broken == ""; walk++ {
 		random, s := rand.New(rand.NewPCG(uint64(walk), 0)), first
 		var chosen historyState
@@ -70,6 +70,10 @@ var historyBudgets = []historyBudget{
 	{elections: 1, suspensions: 1, reboots: 1},
 	{suspensions: 1, reboots: 2},
 	{suspensions: 2, reboots: 1},
+	{suspensions: 2, reboots: 1, waivers: 1},
+	{replacing: true, reboots: 1},
+	{replacing: true, plain: 1, reboots: 1},
+	{replacing: true, reboots: 1, waivers: 2},
 }
 
 func TestNoOrderOfChangesAndRebootsLosesAnEntry(t *testing.T) {
@@ -89,8 +93,10 @@ func TestNoOrderOfChangesAndRebootsLosesAnEntry(t *testing.T) {
 func TestNoLongHistoryLosesAnEntry(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	if m := walkHistories(*modelWalks, noFlaw); m.broken != "" || m.byPartner == 0 || m.byOthers == 0 {
-		t.Errorf("with %d clearances by a partner and %d by others: %s", m.byPartner, m.byOthers, m.broken)
+	for _, replacing := range []bool{false, true} {
+		if m := walkHistories(*modelWalks, replacing, noFlaw); m.broken != "" || m.byPartner == 0 || m.byOthers == 0 {
+			t.Errorf("with %d clearances by a partner and %d by others: %s", m.byPartner, m.byOthers, m.broken)
+		}
 	}
 }
 
@@ -103,6 +109,8 @@ func TestASuspensionNeedsEachPartOfItsRule(t *testing.T) {
 		needlessWaiver: {plain: 1, suspensions: 1, reboots: 1, waivers: 1},
 		secretWaiver:   {elections: 1, suspensions: 1, reboots: 1, waivers: 1},
 		fedVoter:       {elections: 1, plain: 1, suspensions: 1, reboots: 1},
+		swapWelcome:    {replacing: true, plain: 1, reboots: 1},
+		unfencedSwap:   {replacing: true, plain: 1, reboots: 1},
 	} {
 		t.Run(string(flaw), func(t *testing.T) {
 			t.Parallel()

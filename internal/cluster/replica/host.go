@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/deaths"
 	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -69,6 +70,8 @@ type Host struct {
 	writer         writer
 	nodeHeartbeats nodeHeartbeats
 	health         *health.Monitor
+	deaths         *deaths.Watch
+	hung           hungDisk
 	readiness      readiness
 	survey         survey
 	counters       counters
@@ -129,6 +132,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 		effort: effort{BusyPercent: 100}, cpuNotedAt: now.Elapsed, // until SetCPUTime says otherwise
 	}
 	h.health = health.NewMonitor(config.Self, monitored{h})
+	h.deaths = deaths.NewWatch(config.DeadAfter, h.signsOf)
 	h.boot = h.random.Uint64()
 	h.layout, h.kept, h.holdover.outvoted = config.Layout, boot.Holdover, boot.Holdover.Outvoted
 	h.resumeIncarnation(&boot)
@@ -225,6 +229,7 @@ func (h *Host) tick() {
 	h.tickSurroundings()
 	h.maybeReleaseEntries()
 	h.maybeSnapshot()
+	h.tickHungDisk()
 	h.maybeMarkDead()
 	h.maybePinStore()
 	h.maybePlaceChild()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/deaths"
 	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -50,6 +51,11 @@ type nodeInfo struct {
 	BehindBackup []fsm.Group
 	// Effort is zero from release 450a7c56, which also skips it.
 	Effort effort
+
+	// The rest is empty below feature level 7.
+	Silences deaths.Silences
+	// Waived has the suspensions that its replicas have waived, and that have not ended.
+	Waived map[fsm.Group]position
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard.
@@ -109,6 +115,10 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 		codec.Int(c, &n.Effort.BusyPercent)
 		codec.Int(c, &n.Effort.WriteTime)
 	}
+	if codec.Tail(c, len(n.Silences)+len(n.Waived) > 0) {
+		codec.Map(c, (*map[roster.NodeID]time.Duration)(&n.Silences), codec.Uint[roster.NodeID], codec.Int[time.Duration])
+		codec.Map(c, &n.Waived, codec.Uint[fsm.Group], func(c *codec.Coder, p *position) { p.Code(c) })
+	}
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -123,6 +133,9 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 	}
 	if h.config.Level < model.LevelMax {
 		info.UpgradeHold = h.config.UpgradeHold
+	}
+	if h.config.Level.Follows(model.NodesTellOfAbsences) {
+		info.Silences, info.Waived = h.deaths.Tell(h.plan), h.waivers()
 	}
 	info.OutOfService = !h.InService()
 	for _, g := range h.groups {

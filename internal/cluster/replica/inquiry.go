@@ -41,12 +41,24 @@ func (q *inquiry) of(id ID) *answer {
 	return nil
 }
 
+// heeded returns the membership of which a majority must be fenced. The swap that replaces a suspended voter has no majority without
+// the asker. Its partner stands in for that of the outgoing voters, also if it has the swap's end in its log. But that may be
+// committed, so the new voters' majority is then needed too. The partner is one of those.
+func (q *inquiry) heeded(members *membership) *membership {
+	for _, partner := range members.Suspension.partners(members) {
+		if in := q.of(partner); in != nil && members.joint() && in.Upheld == members.Suspension.position && in.Proposed.Index > members.Index {
+			return &in.Proposed
+		}
+	}
+	return members
+}
+
 // canFence reports whether a majority has answered that would obey a fence. The asker is not among them.
 func (q *inquiry) canFence(members *membership) bool { return q.reached(members, 0) }
 
 // reached reports whether a majority has a term or a later one on disk.
 func (q *inquiry) reached(members *membership, term uint64) bool {
-	return members.majority(func(id ID) bool {
+	return q.heeded(members).majority(func(id ID) bool {
 		in := q.of(id)
 		return in != nil && in.fencing && in.Term >= term
 	})
@@ -73,7 +85,7 @@ func (q *inquiry) joinersAnswered(members *membership, asker ID) bool {
 // partnerUpholds reports whether the asker has decided nothing without one other voter since a suspension, and that one has answered.
 func (q *inquiry) partnerUpholds(members *membership, asker ID) bool {
 	in := q.of(members.Suspension.partnerOf(asker, members))
-	return in != nil && in.Upheld == members.Suspension.position
+	return in != nil && in.Upheld == members.Suspension.position && q.heeded(members) == members
 }
 
 // settled reports whether the answers suffice. Where no majority
@@ -97,12 +109,16 @@ func (q *inquiry) fearsSecondOldDisk(members *membership, asker ID) bool {
 }
 
 // mostAreUnproven reports whether a majority may have committed entries without any voter whose disk is known to be current.
-// An answer from a full disk does not say which it is.
-func (q *inquiry) mostAreUnproven(members *membership) bool {
-	return members.majority(func(id ID) bool {
+// An answer from a full disk does not say which it is. Beside a suspended voter, every majority has had the partner in it.
+func (q *inquiry) mostAreUnproven(members *membership, asker ID) bool {
+	unproven := func(id ID) bool {
 		in := q.of(id)
 		return in == nil || in.Unproven || !in.fencing
-	})
+	}
+	if q.partnerUpholds(members, asker) {
+		return unproven(members.Suspension.partnerOf(asker, members))
+	}
+	return q.heeded(members).majority(unproven)
 }
 
 func (q *inquiry) allAnsweredBefore(members *membership, asker ID) bool {

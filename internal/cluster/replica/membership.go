@@ -48,11 +48,15 @@ type membership struct {
 	Suspension suspension
 }
 
-// suspensionNumbers is how many follow the first zero if there is a suspension.
-const suspensionNumbers = 4
+const (
+	// suspensionNumbers is how many end the encoding if there is a suspension: a zero, its voter and its position.
+	suspensionNumbers = 4
+	// keepsSuspension is the context of a swap through which the voter that it replaces stays suspended.
+	keepsSuspension = "s"
+)
 
 // Code puts Outgoing behind the learners and a zero, which is no id. So a
-// configuration that is not joint has the encoding of feature level 1. A suspension follows two zeros.
+// configuration that is not joint has the encoding of feature level 1. A suspension follows a second zero.
 func (m *membership) Code(c *codec.Coder) {
 	m.position.Code(c)
 	codeIDs(c, &m.Voters)
@@ -61,7 +65,7 @@ func (m *membership) Code(c *codec.Coder) {
 		rest = slices.Concat(m.Learners, []ID{0}, m.Outgoing)
 	}
 	if s := m.Suspension; s.Voter != 0 {
-		rest = slices.Concat(m.Learners, []ID{0, 0, s.Voter, ID(s.Term), ID(s.Index)})
+		rest = slices.Concat(m.Learners, []ID{0}, m.Outgoing, []ID{0, s.Voter, ID(s.Term), ID(s.Index)})
 	}
 	codeIDs(c, &rest)
 	if !c.Decoding() {
@@ -71,8 +75,12 @@ func (m *membership) Code(c *codec.Coder) {
 	if i := slices.Index(rest, 0); i >= 0 {
 		m.Learners, m.Outgoing = rest[:i:i], rest[i+1:]
 	}
-	if tail := m.Outgoing; len(tail) == suspensionNumbers && tail[0] == 0 && slices.Contains(m.Voters, tail[1]) {
-		m.Outgoing, m.Suspension = nil, suspension{position{uint64(tail[2]), uint64(tail[3])}, tail[1]}
+	if i := len(m.Outgoing) - suspensionNumbers; i >= 0 && m.Outgoing[i] == 0 {
+		tail := m.Outgoing[i:]
+		m.Outgoing, m.Suspension = append([]ID(nil), m.Outgoing[:i]...), suspension{position{uint64(tail[2]), uint64(tail[3])}, tail[1]}
+		if !m.votes(m.Suspension.Voter) {
+			c.Fail("membership suspends a replica that has no vote")
+		}
 	}
 	if !distinct(slices.Concat(m.Voters, m.Learners)) || !distinct(m.Outgoing) {
 		c.Fail("membership names a replica twice, or an impossible one")
@@ -167,7 +175,8 @@ func (m *membership) after(entry *raftpb.Entry) (membership, *raftpb.ConfChangeV
 	if len(next.Voters) == 0 || len(m.Voters) == 0 {
 		return *m, nil
 	}
-	if !next.joint() && slices.Equal(next.Voters, m.Voters) {
+	replaces := string(change.GetContext()) == keepsSuspension && next.joint() && m.Suspension.replacedBy(next.Voters, m)
+	if replaces || !m.joint() && !next.joint() && slices.Equal(next.Voters, m.Voters) {
 		next.Suspension = m.Suspension
 	}
 	return next, change

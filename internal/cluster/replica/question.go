@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // question is the side call by which a replica in doubt asks what a node knows.
@@ -63,7 +62,7 @@ func (r *replica) knowledge() knowledge {
 	if members.Index > r.state.Commit {
 		known.Proposed = members
 	}
-	known.Upheld = upheld(&members, r.state.Waived)
+	known.Upheld = upheld(&r.group.members, &members, r.state.Waived)
 	return known
 }
 
@@ -90,7 +89,7 @@ func (a *doubtfulAnswer) Code(c *codec.Coder) {
 	codec.Bool(c, &a.Unproven)
 }
 
-// changingAnswer is any answer with Proposed or Upheld set, from feature level 6.
+// changingAnswer is any answer with Proposed or Upheld set.
 type changingAnswer answer
 
 func (*changingAnswer) tag() tag { return tagChangingAnswer }
@@ -102,10 +101,10 @@ func (a *changingAnswer) Code(c *codec.Coder) {
 	a.Upheld.Code(c)
 }
 
-// formOf returns the fullest form that an answer needs, and that the feature level has.
+// formOf returns the fullest form that an answer needs.
 func (h *Host) formOf(out *answer) item {
 	switch {
-	case (out.Proposed.Index != 0 || out.Upheld.Index != 0) && h.config.Level.Follows(model.AnswersNameJoiners):
+	case out.Proposed.Index != 0 || out.Upheld.Index != 0:
 		return (*changingAnswer)(out)
 	case out.Unproven && out.fencing:
 		return (*doubtfulAnswer)(out)
@@ -148,6 +147,10 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 	if h.diskFull {
 		blank.fencing = false // It can store no term.
 		h.answerFromFullDisk(g, blank)
+		return
+	}
+	if h.answersFromMemory() {
+		h.answerFromHungDisk(g, blank)
 		return
 	}
 	if r := g.replica; r != nil && r.trust() != Empty {

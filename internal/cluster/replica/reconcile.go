@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // reconcile takes one step from the group's membership toward the roster's plan,
@@ -21,12 +22,12 @@ func (r *replica) reconcile() bool {
 	switch {
 	case r.handed.Members.joint():
 		return r.maybeEndSwap()
-	case r.maybeReinstate(): // A child may be waiting for that voter.
+	case r.maybeChangeSuspension(): // It moves no replica, and a child may be waiting for that voter.
 		return true
 	case len(r.host.plan.Placement[r.group.name]) == 0 || r.guardsChild():
 		return false
 	}
-	return r.maybeChangeVoters() || r.maybeRemoveLearner() || r.maybeAddLearner() || r.maybeSuspend()
+	return r.maybeChangeVoters() || r.maybeRemoveLearner() || r.maybeAddLearner()
 }
 
 func (r *replica) changeMembers(kind raftpb.ConfChangeType, id ID, event counter) bool {
@@ -107,6 +108,9 @@ func (r *replica) maybeChangeVoters() bool {
 		raftpb.ConfChangeAddNode: learnersPromoted, raftpb.ConfChangeAddLearnerNode: votersDemoted, raftpb.ConfChangeRemoveNode: votersRemoved,
 	}
 	joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: steps}
+	if r.host.config.Level.Follows(model.SuspensionsAreHandedOn) {
+		joint.Context = []byte(keepsSuspension)
+	}
 	if !r.proposeChange(joint, ID(steps[0].GetNodeId()), events[steps[0].GetType()]) {
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // One entry in a torrent shard's log splits it. Each replica that applies the entry makes the other half the first
@@ -54,11 +55,17 @@ func (id ID) heir(child fsm.Group, during spell) ID {
 	return newID(id.Node(), heirBit|uint64(id>>nodeBits)&originMask|uint64(child.Index())<<spellBits|uint64(during&spellMask))
 }
 
-// spells is the note in a fsm.Split.
-type spells map[roster.NodeID]spell
+// splitNote is the note in a fsm.Split.
+type splitNote struct {
+	spells map[roster.NodeID]spell
+	// keepsSuspension has the child begin with its parent's suspension, if there is one.
+	keepsSuspension bool
+}
 
-func (s *spells) Code(c *codec.Coder) {
-	codec.Map(c, (*map[roster.NodeID]spell)(s), codec.Uint[roster.NodeID], codec.Uint[spell])
+func (n *splitNote) Code(c *codec.Coder) {
+	if codec.Map(c, &n.spells, codec.Uint[roster.NodeID], codec.Uint[spell]); codec.Tail(c, n.keepsSuspension) {
+		codec.Bool(c, &n.keepsSuspension)
+	}
 }
 
 // splitCount is the version of the sender's layout, as an item of a frame.
@@ -104,9 +111,9 @@ func (r *replica) maybeProposeSplit() {
 	if !h.splitIsDue(number) || r.guardsChild() || r.unsaved() {
 		return
 	}
-	named := spells{}
+	named := splitNote{spells: map[roster.NodeID]spell{}, keepsSuspension: h.config.Level.Follows(model.SuspensionsAreHandedOn)}
 	for _, id := range r.handed.Members.all() {
-		named[id.Node()] = cmp.Or(h.incarnations[id.Node()].Spell, h.nodeHeartbeatOf(id.Node()).info.Spell)
+		named.spells[id.Node()] = cmp.Or(h.incarnations[id.Node()].Spell, h.nodeHeartbeatOf(id.Node()).info.Spell)
 	}
 	if len(lead.callers) > 0 {
 		r.propose() // so that the split begins its entry
@@ -136,8 +143,9 @@ func (p packed) beginsWithSplit() bool {
 
 // offshoot is what a split has made.
 type offshoot struct {
+	splitNote
+
 	number int
-	spells spells
 	half   fsm.Half
 }
 
@@ -152,7 +160,7 @@ func (w *worker) split(t *task, command []byte) []byte {
 	var request fsm.Split
 	_ = codec.Decode(command[1:], &request) // as the Machine has
 	t.offshoot, made.number = made, request.Number
-	_ = codec.Decode(request.Note, &made.spells) // without them the child starts in doubt
+	_ = codec.Decode(request.Note, &made.splitNote) // without them the child starts in doubt
 	return reply
 }
 
@@ -167,13 +175,21 @@ func (r *replica) branch(made *offshoot, at checkpoint) {
 		}
 		return heirs
 	}
-	splitAt := at.Index
+	splitAt, inherited := at.Index, at.Members.Suspension
 	at.position, at.Terms = position{Term: 1, Index: firstIndex}, nil
 	at.Members = membership{position: at.position, Voters: heirs(at.Members.Voters), Learners: heirs(at.Members.Learners), Outgoing: heirs(at.Members.Outgoing)}
+	first := state{ID: r.state.ID.heir(name, made.spells[h.config.Self])}
+	if inherited.Voter != 0 && made.keepsSuspension {
+		at.Members.Suspension = suspension{at.position, heirs([]ID{inherited.Voter})[0]}
+		if inherited.position == r.suspensions.waived {
+			first.Waived = at.position
+		}
+	}
+	first.Snapshot = at
 	g.hearMembers(at.Members)
 	r.children = append(r.children, g)
 	h.env.Logger.Info("shard split", "shard", r.group.name.String(), "new", name.String())
-	switch first := (state{ID: r.state.ID.heir(name, made.spells[h.config.Self]), Snapshot: at}); {
+	switch {
 	case g.replica != nil && g.replica.awaitsParent():
 		g.replica.resume(made.half)
 	case at.Members.has(first.ID) && g.untouched():
@@ -263,7 +279,7 @@ func (r *replica) leave() {
 func (h *Host) startStub(g *group, id ID) {
 	h.counters[stubsStarted]++
 	first, empty := position{Term: 1, Index: firstIndex}, position{Term: 1, Index: stubIndex}
-	members := membership{position: empty, Voters: g.members.voting()}
+	members := membership{position: empty, Voters: g.members.voting(), Suspension: g.members.Suspension}
 	h.startChild(g, state{ID: id, Floor: first, Needed: first, Snapshot: checkpoint{position: empty, Members: members}}, nil, false)
 }
 

@@ -128,9 +128,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 		trusted, _ := h.trustedClock()
 		status.ClockOffsetMs = clock - trusted
 	} else {
-		status.HeardByOthers = slices.ContainsFunc(h.peers, func(p *peer) bool {
-			return h.reachable(p.id) && slices.Contains(p.nodeHeartbeat.Hears, node.ID)
-		})
+		status.HeardByOthers = h.heardByOthers(node.ID)
 	}
 	for _, group := range groups {
 		status.Planned = status.Planned || slices.Contains(h.plan.Placement[group.Group], node.ID)
@@ -165,7 +163,7 @@ func (h *Host) needsVouch(g *group, member MemberStatus) bool {
 	}
 	answers := func(id ID) bool {
 		node := id.Node()
-		return h.reportOf(node, g).ID == id && h.stoppedOn(node, g) == "" && !h.diskStalledOn(node)
+		return (h.reportOf(node, g).ID == id || h.isYetToInherit(node, g)) && h.stoppedOn(node, g) == "" && (!h.diskStalledOn(node) || h.hangsOn(node))
 	}
 	// If the answers of unproven voters were enough, as beside an empty one, the wait would have ended by now.
 	overdue := h.awake-g.route.servedAt > answerWait+leaderlessMax
@@ -181,6 +179,15 @@ func (h *Host) needsVouch(g *group, member MemberStatus) bool {
 	}
 	canClear := g.members.majority(others)
 	return !canClear && slices.ContainsFunc(g.members.voting(), func(id ID) bool { return !answers(id) })
+}
+
+// isYetToInherit reports whether a node will make its replica of a child once the parent serves. If that needs a vouch, the parent asks for it.
+func (h *Host) isYetToInherit(node roster.NodeID, g *group) bool {
+	if h.layout.SplitOf(g.name) == 0 || g.route.leader != 0 || h.reportOf(node, g).ID != 0 {
+		return false
+	}
+	_, named := h.nodeHeartbeatOf(node).Members[g.name]
+	return !named && h.reportOf(node, h.parent(g)).Trust > Empty
 }
 
 // linksDown lists the nodes that this one reaches, and that have no link with another which it reaches.

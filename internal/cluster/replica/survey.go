@@ -20,8 +20,6 @@ type survey struct {
 	nextAt time.Duration
 	// outdated counts the surveys in a row that disagreed with the plan, for each pair of zones.
 	outdated map[string]int
-	// goneAt holds, for each dead node, when it was last not back.
-	goneAt map[roster.NodeID]time.Duration
 }
 
 // tripsMs returns the round trip without any queueing to each node of another zone.

@@ -6,17 +6,16 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// suspension takes the vote of one of three voters that has been dead for a while, and that nothing replaces. The other two,
+// suspension takes the vote of one of three voters whose node the roster has marked dead. The other two,
 // the partners, then decide nothing without each other. So either has all that the other can forget, and clears it after a reboot.
 // journal/a-dead-voter.md has the proof.
 //
 //   - A replica shuns the suspended voter from when the entry is in its log, until it knows a later one to be committed that ends it.
 //   - It upholds the suspension in its answers only until that later entry is in its log.
 //   - If its partner is lost, it waives the suspension, and does neither any more.
+//   - It lasts through the swap that replaces its voter, and a split's child begins with its parent's.
 //
 // Raft's configuration keeps all three, and to Raft the messages of a shunned voter are lost. So every quorum
 // is a majority of the three, and a waiver can cost only the safety of the next old disk.
@@ -26,7 +25,7 @@ type suspension struct {
 	Voter ID
 }
 
-// suspensions is what a replica keeps of them beside its group's membership.
+// suspensions is what a replica keeps of them beside its group's membership. It decides from that and from sightings, and knows no Host.
 type suspensions struct {
 	// logged is the last one in the log, if that is after the snapshot.
 	logged suspension
@@ -69,27 +68,43 @@ func (s *suspensions) inForce(committed *membership) suspension {
 	return current
 }
 
-// upheld returns the suspension that a replica tells an asker of, given the membership at the end of its log.
-func upheld(last *membership, waived position) position {
+// upheld returns the suspension that a replica tells an asker of, given the newest membership that it knows to be committed and the
+// one at the end of its log. If the end of a swap is all that lies between them, the asker must allow for both; see inquiry.heeded.
+func upheld(committed, last *membership, waived position) position {
+	if committed.joint() && last.Index > committed.Index {
+		last = committed
+	}
 	if last.Suspension.position == waived {
 		return position{}
 	}
 	return last.Suspension.position
 }
 
-// partnerOf returns the third voter beside a given one and the suspended one, or zero.
-func (s suspension) partnerOf(voter ID, members *membership) ID {
-	if s.Voter == 0 {
-		return 0
+// partners returns the two other voters from when the suspension began, or nothing.
+func (s suspension) partners(members *membership) []ID {
+	voters := members.Voters
+	if members.joint() {
+		voters = members.Outgoing
 	}
-	if others := without(members.voting(), voter, s.Voter); len(others) == 1 && len(members.Voters) == roster.VotersMin {
+	if s.Voter == 0 || len(voters) != roster.VotersMin || !slices.Contains(voters, s.Voter) {
+		return nil
+	}
+	return without(voters, s.Voter)
+}
+
+// partnerOf returns the other partner, or zero if the voter is none.
+func (s suspension) partnerOf(voter ID, members *membership) ID {
+	if others := without(s.partners(members), voter); len(others) == 1 {
 		return others[0]
 	}
 	return 0
 }
 
-// shuns reports whether a replica's messages are dropped, but for those that passesFrom and passesTo let through.
-func (r *replica) shuns(other ID) bool { return other == r.suspensions.inForce(&r.group.members).Voter }
+// replacedBy reports whether some voters are the partners and one that takes the suspended voter's place.
+func (s suspension) replacedBy(voters []ID, members *membership) bool {
+	partners := s.partners(members)
+	return partners != nil && len(voters) == roster.VotersMin && !slices.Contains(voters, s.Voter) && len(without(partners, voters...)) == 0
+}
 
 // passesFrom lets a shunned voter be followed. It can lead only if it was elected before
 // the suspension was committed, and it may then have replaced that entry.
@@ -101,112 +116,59 @@ func passesTo(kind raftpb.MessageType) bool {
 	return kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp
 }
 
-// maybeReinstate ends a suspension once its voter is back. A change of voters ends it too.
-func (r *replica) maybeReinstate() bool {
-	voter := r.handed.Members.Suspension.Voter
-	return voter != 0 && r.host.reportOf(voter.Node(), r.group).ID == voter &&
-		r.proposeChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum()}, voter, votersReinstated)
+// sighting is what a node sees of one of a group's voters.
+type sighting struct {
+	// runs is set if its node reports it, and lost if that says that it no longer has it.
+	runs, lost bool
+	// hidden is set if it may exist and yet take no part.
+	hidden bool
+	// dead is set if the roster has its node for dead, and that is silent. A node that is dead for its disk still answers questions.
+	dead bool
+	// waived is the suspension, if any, that it says it has waived.
+	waived position
 }
 
-func (r *replica) maybeSuspend() bool {
-	h, members := r.host, &r.handed.Members
-	if members.Suspension.Voter != 0 || len(members.Voters) != roster.VotersMin || !h.config.Level.Follows(model.DeadVotersAreSuspended) {
-		return false
-	}
-	// A node with a full disk counts as dead too, but it answers questions, and follows the directory.
-	i := slices.IndexFunc(members.Voters, func(id ID) bool {
-		node, _ := h.plan.Node(id.Node())
-		return node.Dead && r.planned(id) && h.silentFor(node.ID, h.config.DeadAfter)
-	})
-	if i < 0 || len(r.voterChoice().absent) > 1 {
-		return false
-	}
-	// Raft sends an entry before it hands it over, and this one must not reach its voter.
-	r.suspensions.logged = suspension{position{r.state.Term, r.log.last().Index + 1}, members.Voters[i]}
-	if !r.changeMembers(raftpb.ConfChangeUpdateNode, members.Voters[i], votersSuspended) {
-		r.suspensions.logged = suspension{}
-		return false
-	}
-	return true
-}
-
-// partner returns the voter without which this replica decides nothing, or zero.
-func (r *replica) partner() ID {
-	return r.suspensions.inForce(&r.group.members).partnerOf(r.state.ID, &r.group.members)
-}
-
-// partnerUpholds is for the status. Only the nodes of the two know it, and the voter's expects so until it has an answer.
-func (g *group) partnerUpholds(voter, partner ID) (upholds, known bool) {
-	switch r, entry := g.replica, g.members.Suspension.position; {
-	case r != nil && r.state.ID == partner:
-		return r.knowledge().Upheld == entry, true
-	case r != nil && r.state.ID == voter:
-		in := r.recovery.of(partner)
-		return in == nil || in.Upheld == entry, true
-	}
-	return false, false
-}
-
-// maybeWaive lets the suspended voter count again once the partner's node says that it has lost the replica.
-func (r *replica) maybeWaive() {
-	h, partner := r.host, r.partner()
-	if partner == 0 || !h.reachable(partner.Node()) {
-		return
-	}
-	// A heartbeat that names the partner as a member is from after that began its life.
-	heartbeat := h.nodeHeartbeatOf(partner.Node())
-	members := heartbeat.Members[r.group.name]
-	fresh := members.has(partner) && heartbeat.info.Sequence == heartbeat.Sequence
-	if fresh && h.reportOf(partner.Node(), r.group).ID != partner && !h.hidesReplica(partner.Node(), r.group) {
-		r.waive(waivedForALoss)
-	}
-}
-
-// hidesReplica reports whether a node may have a replica of a group that takes no part.
-func (h *Host) hidesReplica(node roster.NodeID, g *group) bool {
-	return !h.reachable(node) || h.nodeHeartbeatOf(node).info.DiskFull || h.diskStalledOn(node) || h.stoppedOn(node, g) != ""
-}
-
-func (r *replica) waive(why counter) {
-	h, entry := r.host, r.suspensions.inForce(&r.group.members).position
-	if entry == r.state.Waived {
-		return
-	}
-	h.counters[why]++
-	h.env.Logger.Warn("a suspended voter counts again, since another is lost", "shard", r.group.name.String(), "lost", r.partner().Node())
-	r.state.Waived = entry
-	r.save(Record{})
-	h.afterSync(func() { r.suspensions.waived = entry })
-}
-
-// awaitedBy returns the node, if any, for which a group is down although a voter and the suspended one are there.
-func (h *Host) awaitedBy(g *group, voter ID) roster.NodeID {
-	current := g.members.Suspension
-	if r := g.replica; r != nil && r.state.ID == voter {
-		current = r.suspensions.inForce(&g.members)
-	}
-	partner := current.partnerOf(voter, &g.members)
-	there := func(id ID) bool { return h.reportOf(id.Node(), g).ID == id && !h.hidesReplica(id.Node(), g) }
-	if partner == 0 || !h.leaderless(g) && !h.stalled(g) || !there(voter) || !there(current.Voter) || !h.hidesReplica(partner.Node(), g) {
+// toSuspend returns the voter that a leader should suspend, or zero. absent lists those that do not keep up.
+// A rebuild may take long or never end, so it does not matter whether another node is to take the voter's place.
+func toSuspend(members *membership, see func(ID) sighting, absent func() []ID) ID {
+	i := slices.IndexFunc(members.Voters, func(id ID) bool { return see(id).dead })
+	if i < 0 || len(members.Voters) != roster.VotersMin || len(absent()) > 1 {
 		return 0
 	}
-	return partner.Node()
+	return members.Voters[i]
 }
 
-// WriteOff is the operator's word that a node's disk counts as lost, and is taken only while a group here waits for that node.
-// It waives every suspension that has the node as this one's partner, since the other groups may come to wait only later. If this
-// disk goes back to an older copy before that node has been rebuilt or has caught up, acknowledged writes can be lost.
-func (h *Host) WriteOff(node roster.NodeID) error {
-	if node == 0 || !slices.ContainsFunc(h.groups, func(g *group) bool { return g.replica != nil && h.awaitedBy(g, g.replica.state.ID) == node }) {
-		return fsm.Refuse(fsm.Conflict, "no shard on this node waits for node %d to be written off", node)
+// shouldEnd reports whether a leader should end the suspension, since its voter is back. It also ends one that
+// was waived, once both partners keep up again. The next then begins at once, and both uphold that.
+func (s *suspensions) shouldEnd(members *membership, see func(ID) sighting, absent func() []ID) bool {
+	current := members.Suspension
+	if see(current.Voter).runs {
+		return true
 	}
-	if err := h.knownToBeACopy(); err != nil {
-		return err
+	return (s.waived == current.position || current.waivedByAPartner(members, see)) && see(current.Voter).dead && len(absent()) == 1
+}
+
+func (s suspension) waivedByAPartner(members *membership, see func(ID) sighting) bool {
+	return slices.ContainsFunc(s.partners(members), func(id ID) bool { return see(id).waived == s.position })
+}
+
+// shouldWaive reports whether a replica's partner is lost. The one that is taking the suspended voter's place follows either partner.
+func (s *suspensions) shouldWaive(self ID, committed *membership, see func(ID) sighting) bool {
+	current := s.inForce(committed)
+	if current.Voter == 0 {
+		return false
 	}
-	for _, g := range h.groups {
-		if r := g.replica; r != nil && r.partner().Node() == node && h.hidesReplica(node, g) {
-			r.waive(waivedByOperator)
-		}
+	if partner := current.partnerOf(self, committed); partner != 0 {
+		return see(partner).lost
 	}
-	return nil
+	return self != current.Voter && committed.votes(self) && current.waivedByAPartner(committed, see)
+}
+
+// awaited returns a voter's partner if that is hidden, while the voter and the suspended one are there. Otherwise it returns zero.
+func (s suspension) awaited(voter ID, members *membership, see func(ID) sighting) ID {
+	there := func(id ID) bool { return see(id).runs && !see(id).hidden }
+	if partner := s.partnerOf(voter, members); partner != 0 && there(voter) && there(s.Voter) && see(partner).hidden {
+		return partner
+	}
+	return 0
 }

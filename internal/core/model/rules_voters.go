@@ -1,4 +1,7 @@
 package model
 
-// DeadVotersAreSuspended has a leader suspend the vote of one of three voters that has died, so that either of the others can clear the other after a reboot.
-const DeadVotersAreSuspended = Rule(Level6)
+// SuspensionsAreHandedOn keeps a dead voter suspended in a split's new shard, and through the swap that replaces it.
+const SuspensionsAreHandedOn = Rule(Level7)
+
+// NodesTellOfAbsences has nodes tell each other how long a third has been silent, which suspensions they have waived, and whom they cannot dial.
+const NodesTellOfAbsences = Rule(Level7)
