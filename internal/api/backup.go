@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
@@ -22,6 +23,8 @@ const (
 	// followerStallMax ends a reply whose reader has not taken followerWriteBytes.
 	followerStallMax   = time.Minute
 	followerWriteBytes = 256 << 10
+	// logPadEvery is well below the silence after which a follower turns to the next node.
+	logPadEvery = time.Second
 )
 
 // Followed is the part of a cluster.Node that a continuous backup reads.
@@ -46,9 +49,10 @@ func NewFollowers(cluster Followed) *Followers {
 }
 
 type logRequest struct {
-	After string `query:"after" required:"" help:"Where the follower is in each group's log."`
-	Place string `query:"place" help:"Its folder or bucket, for the metrics."`
-	Epoch string `query:"epoch" help:"The cluster's, as the log gave it. With it, disks that have gone back to older copies are found out."`
+	After  string `query:"after" required:"" help:"Where the follower is in each group's log."`
+	Place  string `query:"place" help:"Its folder or bucket, for the metrics."`
+	Epoch  string `query:"epoch" help:"The cluster's, as the log gave it. With it, disks that have gone back to older copies are found out."`
+	Padded bool   `query:"padded" help:"Send empty records first, while entries are on their way from other nodes."`
 }
 
 // GroupRequest names a group of the cluster that a backup follows.
@@ -77,8 +81,12 @@ var (
 			}
 			return c.whileLeased(c.streamed(c.Followers.logs, func(w io.Writer) error {
 				c.Followers.places.note(r.Place, request.StoredMs, c.NowMs())
+				padding := &logPadding{to: w, dueAt: time.Now().Add(logPadEvery)}
+				if r.Padded {
+					request.Arriving = padding.pad
+				}
 				logs, err := c.Followers.cluster.Logs(&request)
-				if err != nil {
+				if padding.end(); err != nil {
 					return err
 				}
 				return disk.WriteRecord(w, codec.Encode(logs))
@@ -105,6 +113,30 @@ var (
 			return c.streamedPart(func(w io.Writer) error { return c.Followers.cluster.HistoryBetween(group, r.After, r.Through, w) }, err)
 		}, replies(typeBinary))
 )
+
+// logPadding keeps a follower waiting for as long as its entries keep arriving. A node that is stuck stays silent.
+type logPadding struct {
+	mu    sync.Mutex
+	to    io.Writer // nil once the reply may begin
+	dueAt time.Time
+	err   error
+}
+
+func (p *logPadding) pad() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.to != nil && p.err == nil && time.Now().After(p.dueAt) {
+		p.dueAt = time.Now().Add(logPadEvery)
+		_, p.err = p.to.Write(make([]byte, len(disk.Padding()))) // the lengths of empty records
+	}
+	return p.err
+}
+
+func (p *logPadding) end() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.to = nil
+}
 
 // whileLeased limits an offline route to the time for which the directory's copy is trusted. After that its token is checked with a quorum.
 func (s *Service) whileLeased(next http.Handler) http.Handler {
@@ -178,5 +210,5 @@ func (f *followerReply) Write(p []byte) (written int, _ error) {
 			return written, err
 		}
 	}
-	return written, nil
+	return written, http.NewResponseController(f.w).Flush() // or padding would wait in a buffer
 }

@@ -4,10 +4,16 @@ import (
 	"encoding/base64"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/backup/continuous"
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -62,5 +68,52 @@ func TestEachPlaceOfABackupHasItsOwnLag(t *testing.T) {
 	}
 	if got := followers.StoredMs(nowMs); !maps.Equal(got, map[string]int64{"a": 5, "b": 7, "new": nowMs}) || len(followers.StoredMs(nowMs+2*model.DayMs)) > 0 {
 		t.Errorf("got %v", got)
+	}
+}
+
+// farLogs is a node whose entries take long to come from other nodes.
+type farLogs struct{ emptyLogs }
+
+func (*farLogs) Logs(request *cluster.LogRequest) (*cluster.Logs, error) {
+	for range 100 {
+		if time.Sleep(200 * time.Millisecond); request.Arriving != nil {
+			if err := request.Arriving(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &cluster.Logs{ClosedMs: 7}, nil
+}
+
+// flushTimes notes the longest time between two flushes.
+type flushTimes struct {
+	http.ResponseWriter
+	last    time.Time
+	silence time.Duration
+}
+
+func (f *flushTimes) Flush() { f.silence, f.last = max(f.silence, time.Since(f.last)), time.Now() }
+
+func TestAFollowerHearsFromItsNodeWhileEntriesArriveThere(t *testing.T) {
+	s := start(t)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		reply := httptest.NewRecorder()
+		synctest.Test(t, func(t *testing.T) {
+			s.Service.Followers = api.NewFollowers(new(farLogs))
+			timed := &flushTimes{ResponseWriter: reply, last: time.Now()}
+			if s.Service.Server(http.NotFoundHandler()).Handler.ServeHTTP(timed, r.WithContext(t.Context())); timed.silence > 2*time.Second {
+				t.Errorf("the node was silent for %v", timed.silence)
+			}
+		})
+		_, _ = reply.Body.WriteTo(w)
+	}))
+	defer server.Close()
+	node, err := client.New([]string{server.URL}, apitest.Token)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	if logs, err := (&continuous.API{Client: node}).Logs(t.Context(), &cluster.LogRequest{Padded: true}); err != nil || logs.ClosedMs != 7 {
+		t.Errorf("the follower gets %+v: %v", logs, err)
 	}
 }

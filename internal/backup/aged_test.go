@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -115,6 +116,7 @@ type takenFrom struct{ aged }
 func (c takenFrom) Layout() fsm.Layout { return c.layout }
 func (takenFrom) Epoch() uint64        { return 0 }
 func (takenFrom) ClusterID() uint64    { return 0 }
+func (takenFrom) Spool() *disk.Spool   { return new(disk.Spool) }
 
 func (c takenFrom) State(group fsm.Group, w io.Writer) (fsm.Stamp, error) {
 	return c.followed.State(c.t.Context(), 0, group, w)
@@ -122,6 +124,10 @@ func (c takenFrom) State(group fsm.Group, w io.Writer) (fsm.Stamp, error) {
 
 func (c takenFrom) History(group fsm.Group, through uint64, w io.Writer) error {
 	return c.followed.History(c.t.Context(), 0, group, 0, through, w)
+}
+
+func (c takenFrom) HistoryBetween(group fsm.Group, after, through uint64, w io.Writer) error {
+	return c.followed.History(c.t.Context(), 0, group, after, through, w)
 }
 
 func (c takenFrom) StateAndHistory(group fsm.Group, state, history io.Writer) (fsm.Stamp, error) {
@@ -145,7 +151,11 @@ func (a aged) file(write func(io.Writer) error) *File {
 
 // founded returns the machines that a restore makes of a source.
 func (a aged) founded(m *Manifest, source cluster.Source, to fsm.Layout) machines {
-	t, restored := a.t, machines{map[fsm.Group]fsm.StateMachine{}, a.nowMs}
+	return machines{foundedBy(a.t, m, source, to), a.nowMs}
+}
+
+func foundedBy(t *testing.T, m *Manifest, source cluster.Source, to fsm.Layout) map[fsm.Group]fsm.StateMachine {
+	restored := map[fsm.Group]fsm.StateMachine{}
 	archives := newArchive(t)
 	defer archives.Close()
 	must(t, m.inLayout(to, source, func(source cluster.Source) error {
@@ -159,8 +169,8 @@ func (a aged) founded(m *Manifest, source cluster.Source, to fsm.Layout) machine
 			history.Commit()
 			copied := new(fsm.MemoryArchive)
 			must(t, history.Scan(nil, []byte{0xff}, func(key, value []byte) bool { copied.Put(key, value); return true }))
-			restored.of[group] = emptyMachine(to, group, copied)
-			must(t, restored.of[group].Restore(snapshot))
+			restored[group] = emptyMachine(to, group, copied)
+			must(t, restored[group].Restore(snapshot))
 		}
 		return nil
 	}))
@@ -247,7 +257,7 @@ func TestAnAgedClusterReadsTheSameAfterEveryKindOfSplitAndRestore(t *testing.T) 
 	compare("split", a.machines(), a.layout)
 
 	for path, write := range map[string]func(io.Writer) error{
-		"from a file": func(w io.Writer) error { return Take(takenFrom{a}, w) },
+		"from a file": func(w io.Writer) error { return Take(t.Context(), takenFrom{a}, w) },
 		"salvaged": func(w io.Writer) error {
 			salvaged, out := a.salvageLogs(a.layout), newWriter(w, 0, a.layout, time.UnixMilli(a.nowMs))
 			out.manifest.setLevel(model.LevelMax)
@@ -277,7 +287,7 @@ func TestARehearsalFailsIfTheDefaultRestoreWould(t *testing.T) {
 	parent := a.groups[layout.TorrentGroups()[0]]
 	parent.archive.Enter(parent.last().Index + 1)
 	parent.archive.Put([]byte("?"), nil)
-	file := a.file(func(w io.Writer) error { return Take(takenFrom{a}, w) })
+	file := a.file(func(w io.Writer) error { return Take(t.Context(), takenFrom{a}, w) })
 	_, err := file.Verify(func(fsm.Group) {})
 	if must(t, err); file.Rehearse() == nil {
 		t.Error("a row that cannot be divided has passed")

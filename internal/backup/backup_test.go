@@ -21,12 +21,14 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/pki"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -56,6 +58,7 @@ type busy struct {
 
 	mu            sync.Mutex
 	stateMachines map[fsm.Group]fsm.StateMachine
+	archives      map[fsm.Group]*stampedArchive
 	last          fsm.Stamp
 	cutting       sync.Mutex         // orders the calls of State
 	counters      [members + 1]int64 // what each member has announced
@@ -65,13 +68,34 @@ type busy struct {
 func newBusy(t *testing.T, seed uint64) *busy {
 	b := &busy{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), stateMachines: map[fsm.Group]fsm.StateMachine{},
-		last: fsm.Stamp{AtMs: 1e12}, beforeState: func(fsm.Group) error { return nil },
+		last: fsm.Stamp{AtMs: 1e12}, beforeState: func(fsm.Group) error { return nil }, archives: map[fsm.Group]*stampedArchive{},
 	}
 	for _, group := range groupsInOrder(layout) {
-		b.stateMachines[group] = pipeline.StateMachines(layout, model.DefaultPolicy(60_000, 60_000))(group, new(fsm.MemoryArchive))
+		b.archives[group] = &stampedArchive{now: &b.last}
+		b.stateMachines[group] = newMachine(group, b.archives[group])
 	}
 	return b
 }
+
+// stampedArchive knows which entry wrote each of an outbox's rows, and can export those.
+type stampedArchive struct {
+	fsm.MemoryArchive
+	now  *fsm.Stamp
+	rows []stampedRow
+}
+
+type stampedRow struct {
+	index      uint64
+	key, value []byte
+}
+
+func (a *stampedArchive) Put(key, value []byte) {
+	if a.MemoryArchive.Put(key, value); key[0] == outbox.SpillPrefix {
+		a.rows = append(a.rows, stampedRow{a.now.Index, bytes.Clone(key), bytes.Clone(value)})
+	}
+}
+
+func (b *busy) Spool() *disk.Spool { return new(disk.Spool) }
 
 func (b *busy) Layout() fsm.Layout { return layout }
 func (b *busy) Epoch() uint64      { return b.epoch }
@@ -98,8 +122,21 @@ func (b *busy) Query(group fsm.Group, query []byte) ([]byte, error) {
 	return b.stateMachines[group].Query(query), nil
 }
 
-func (b *busy) History(_ fsm.Group, _ uint64, w io.Writer) error {
-	return disk.Pack(w, func(w io.Writer) error { return disk.WriteRecord(w, nil) })
+func (b *busy) History(group fsm.Group, through uint64, w io.Writer) error {
+	return b.HistoryBetween(group, 0, through, w)
+}
+
+func (b *busy) HistoryBetween(group fsm.Group, after, through uint64, w io.Writer) error {
+	store := newArchive(b.t)
+	defer store.Close()
+	history, err := store.Group(group)
+	must(b.t, err)
+	for _, row := range b.archives[group].rows {
+		history.Enter(row.index)
+		history.Put(row.key, row.value)
+	}
+	history.Commit()
+	return disk.Pack(w, func(w io.Writer) error { return history.Export(w, archive.Span{After: after, Through: through}) })
 }
 
 func (b *busy) StateAndHistory(group fsm.Group, state, history io.Writer) (fsm.Stamp, error) {
@@ -168,7 +205,7 @@ func (b *busy) deliver(shard fsm.Group) {
 
 func (b *busy) take() []byte {
 	var out bytes.Buffer
-	must(b.t, Take(b, &out))
+	must(b.t, Take(b.t.Context(), b, &out))
 	return out.Bytes()
 }
 
@@ -182,16 +219,13 @@ func open(t *testing.T, data []byte) (*File, error) {
 	return file, err
 }
 
-// restoredClaims loads a backup, empties its outboxes, and reads the ledgers.
+// restoredClaims restores a backup, empties its outboxes, and reads the ledgers.
 func restoredClaims(t *testing.T, data []byte) [members + 1]int64 {
 	file, err := open(t, data)
 	must(t, err)
 	restored := newBusy(t, 0)
 	restored.last.AtMs *= 2
-	for group := range restored.stateMachines {
-		restored.stateMachines[group], err = file.load(group)
-		must(t, err)
-	}
+	restored.stateMachines = restoredMachines(t, file)
 	return restored.claims()
 }
 
@@ -238,7 +272,7 @@ func TestLapsedHoldFailsTheBackup(t *testing.T) {
 		}
 		return nil
 	}
-	if err := Take(b, io.Discard); !errors.Is(err, fsm.ErrUnavailable) {
+	if err := Take(t.Context(), b, io.Discard); !errors.Is(err, fsm.ErrUnavailable) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -295,7 +329,7 @@ func TestVerifyRefusesAHistoryThatRestoreWould(t *testing.T) {
 		"more after the end": packed(nil, nil),
 	} {
 		var out bytes.Buffer
-		must(t, Take(hollow{newBusy(t, 1), history}, &out))
+		must(t, Take(t.Context(), hollow{newBusy(t, 1), history}, &out))
 		file, err := open(t, out.Bytes())
 		must(t, err)
 		if _, err := file.Verify(func(fsm.Group) {}); err == nil {

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,8 +26,8 @@ func Download(ctx context.Context, cluster *client.Client, path string, check fu
 	return Create(path, func(temp *os.File) (err error) {
 		// The client's own time for retries counts from the start, and a backup may outlast it.
 		for range downloadsMax {
-			var begun bool
-			if begun, err = fetch(ctx, cluster, temp); !begun || !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+			var again bool
+			if again, err = fetch(ctx, cluster, temp); !again || !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 				break
 			}
 		}
@@ -33,22 +35,36 @@ func Download(ctx context.Context, cluster *client.Client, path string, check fu
 	}, check)
 }
 
-// fetch also reports whether a node began to send.
-func fetch(ctx context.Context, cluster *client.Client, file *os.File) (begun bool, _ error) {
+// fetch also reports whether a node began to send, and did not end by giving up after all its patience.
+func fetch(ctx context.Context, cluster *client.Client, file *os.File) (again bool, _ error) {
 	var localErr error
 	err := cluster.Stream(ctx, http.MethodGet, "/v1/backup?confirm", "", nil, func(body io.Reader) error {
-		begun = true
+		again = true
+		began, size := time.Now(), int64(0)
 		err := file.Truncate(0) // a node that broke off may have left a part
 		if err == nil {
-			_, err = io.Copy(disk.WritingBack(file), body)
+			size, err = io.Copy(disk.WritingBack(file), body)
 		}
 		if _, local := errors.AsType[*fs.PathError](err); local {
 			localErr = err
 			return nil // another node would not help
 		}
+		if reason := failureIn(file, size); err != nil && reason != "" {
+			again = time.Since(began) < retryFor
+			return errors.New(reason)
+		}
 		return err
 	})
-	return begun, errors.Join(err, localErr)
+	return again, errors.Join(err, localErr)
+}
+
+// failureIn returns the reason that a node has put at the end of a part of a backup, if any.
+func failureIn(file *os.File, size int64) string {
+	const reasonBytesMax = 4 << 10
+	end := make([]byte, min(size, reasonBytesMax))
+	_, _ = file.ReadAt(end, size-int64(len(end))) // without it the failure is only less clear
+	_, reason, _ := strings.Cut(string(end), failureMark)
+	return reason
 }
 
 // Create writes a new private file. That gets its name only once it is whole, has

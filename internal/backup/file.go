@@ -30,6 +30,7 @@ const (
 
 func snapshotName(group fsm.Group) string { return group.String() + ".snapshot.zst" }
 func historyName(group fsm.Group) string  { return group.String() + ".history.zst" }
+func heldName(group fsm.Group) string     { return group.String() + ".held.zst" }
 func clusterName(id uint64) string        { return fmt.Sprintf("%016x", id) }
 
 // Manifest describes a backup.
@@ -67,6 +68,8 @@ func (m *Manifest) setLevel(level model.Level) {
 type Position struct {
 	Index uint64 `json:"index"`
 	AtMs  int64  `json:"at"`
+	// HeldAfter, unless zero, is the entry after which its history is in a second part. It exists from feature level 7.
+	HeldAfter uint64 `json:"held_after,omitempty"`
 }
 
 // File is an open backup.
@@ -176,11 +179,19 @@ func (f *File) History(group fsm.Group, read func(io.Reader) error) error {
 }
 
 func (f *File) historyParts(group fsm.Group) []historyPart {
-	return []historyPart{{
-		name: historyName(group),
+	parts := []historyPart{f.historyPart(historyName(group))}
+	if f.Shards[group.String()].HeldAfter != 0 {
+		parts = append(parts, f.historyPart(heldName(group)))
+	}
+	return parts
+}
+
+func (f *File) historyPart(name string) historyPart {
+	return historyPart{
+		name: name,
 		read: func(read func(io.Reader) error) error {
-			return f.read(historyName(group), func(packed io.Reader) error { return disk.Unpack(packed, read) })
+			return f.read(name, func(packed io.Reader) error { return disk.Unpack(packed, read) })
 		},
 		isDamage: func(err error) bool { return !errors.Is(err, fs.ErrClosed) },
-	}}
+	}
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -11,6 +12,9 @@ import (
 
 // stallMax ends a backup whose reader has stopped.
 const stallMax = time.Minute
+
+// failureMark comes before the reason with which a backup ends that fails after it has begun.
+const failureMark = "\nlanternhold: the backup has failed: "
 
 // Handler streams a backup, one at a time. It checks no credential, and what it
 // sends holds every passkey. It calls finished after each whole one, unless its reader is to confirm it.
@@ -25,7 +29,7 @@ func Handler(cluster Cluster, logger *slog.Logger, finished func()) http.Handler
 		w.Header().Set("Content-Type", "application/zip")
 		w.Header().Set("Cache-Control", "no-store")
 		body := &download{w: w}
-		err := Take(cluster, body)
+		err := Take(r.Context(), cluster, body)
 		if err == nil {
 			if !r.URL.Query().Has("confirm") {
 				finished()
@@ -34,7 +38,8 @@ func Handler(cluster Cluster, logger *slog.Logger, finished func()) http.Handler
 		}
 		logger.Warn("a backup failed", "error", err)
 		if body.begun {
-			panic(http.ErrAbortHandler) // how net/http breaks a reply off, so that it cannot look whole
+			_, _ = io.WriteString(body, failureMark+err.Error()) // the reader may be gone
+			panic(http.ErrAbortHandler)                          // how net/http breaks a reply off, so that it cannot look whole
 		}
 		refuse(w, err)
 	})
@@ -54,8 +59,13 @@ type download struct {
 
 func (d *download) Write(p []byte) (int, error) {
 	d.begun = true
-	if err := http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(stallMax)); err != nil && !errors.Is(err, http.ErrNotSupported) {
+	control := http.NewResponseController(d.w)
+	if err := control.SetWriteDeadline(time.Now().Add(stallMax)); err != nil && !errors.Is(err, http.ErrNotSupported) {
 		return 0, err
 	}
-	return d.w.Write(p)
+	n, err := d.w.Write(p)
+	if err == nil {
+		err = control.Flush() // or padding would wait in a buffer
+	}
+	return n, err
 }

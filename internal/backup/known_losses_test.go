@@ -1,12 +1,9 @@
 package backup
 
 import (
-	"io"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -38,18 +35,4 @@ func TestKnownBugAFollowersLongAbsenceLeavesAGap(t *testing.T) {
 func TestKnownBugASalvageLacksWhatItsDiskHasMissed(t *testing.T) {
 	b, _, _, announced := salvaged(t, 1, between(0, 3), between(4, 6))
 	knownbug.ExpectUnsized(t, b.claims() == announced, "the ledgers hold %v of %v", b.claims(), announced)
-}
-
-func TestKnownBugAShardWithoutALeaderForTenSecondsFailsABackupFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, electedAt := newBusy(t, 1), time.Now().Add(10*time.Second)
-		b.beforeState = func(group fsm.Group) error {
-			if group == layout.MemberGroups()[0] && time.Now().Before(electedAt) {
-				return fsm.ErrUnavailable
-			}
-			return nil
-		}
-		err := Take(b, io.Discard)
-		knownbug.ExpectUnsized(t, err == nil, "the backup gives %v", err)
-	})
 }

@@ -15,15 +15,7 @@ import (
 func restoredMachines(t *testing.T, file *File) map[fsm.Group]fsm.StateMachine {
 	source, err := file.movingIn()
 	must(t, err)
-	machines := map[fsm.Group]fsm.StateMachine{}
-	for _, group := range groupsInOrder(file.Layout) {
-		history := new(fsm.MemoryArchive)
-		snapshot, err := source.State(group, history)
-		must(t, err)
-		machines[group], err = restoreMachine(file.Layout, group, snapshot, history)
-		must(t, err)
-	}
-	return machines
+	return foundedBy(t, &file.Manifest, source, file.Layout.AfterSplits(0))
 }
 
 // The lost cluster alone has heard the client's stopped and started. Its announce is the restored one's first command.
@@ -34,7 +26,7 @@ func TestAResumeAfterABackupOfAnyLevelCounts(t *testing.T) {
 	} {
 		b := newBusy(t, 1)
 		for group := range b.stateMachines {
-			b.stateMachines[group] = pipeline.StateMachines(layout, policy)(group, new(fsm.MemoryArchive))
+			b.stateMachines[group] = pipeline.StateMachines(layout, policy)(group, b.archives[group])
 		}
 		b.announce(member, 0)
 		b.announce(member, 1<<30)

@@ -236,16 +236,14 @@ func (c *groupCopy) write(out *writer) error {
 	if err := cmp.Or(cluster.PackState(&packed, c.log.Last, c.stateMachine.Snapshot(nil)), out.writeSnapshot(c.group, &packed)); err != nil {
 		return err
 	}
-	entry, err := out.create(historyName(c.group))
-	if err != nil {
+	return out.writeEntry(historyName(c.group), func(entry io.Writer) error { return disk.Pack(entry, c.export) })
+}
+
+func (c *groupCopy) export(w io.Writer) error {
+	if err := c.stored.ExportPart(w, archive.Span{Through: c.log.Snapshot.Index}); errors.Is(err, fsm.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrLostHistory, err)
+	} else if err != nil {
 		return err
 	}
-	return disk.Pack(entry, func(w io.Writer) error {
-		if err := c.stored.ExportPart(w, archive.Span{Through: c.log.Snapshot.Index}); errors.Is(err, fsm.ErrDamaged) {
-			return fmt.Errorf("%w: %w", ErrLostHistory, err)
-		} else if err != nil {
-			return err
-		}
-		return c.recent.Export(w, archive.Since(0))
-	})
+	return c.recent.Export(w, archive.Since(0))
 }

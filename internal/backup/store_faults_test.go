@@ -26,16 +26,9 @@ import (
 
 // claimsOf restores a source with its history, and reads the ledgers.
 func claimsOf(t *testing.T, source cluster.Source) [members + 1]int64 {
-	archives, restored := newArchive(t), newBusy(t, 0)
-	defer archives.Close()
+	restored := newBusy(t, 0)
 	restored.last.AtMs *= 2
-	for group, m := range restored.stateMachines {
-		history, err := archives.Group(group)
-		must(t, err)
-		must(t, source.History(group, func(r io.Reader) error { return history.Import(r, history.Mark()) }))
-		snapshot, err := source.State(group, nowhere{})
-		must(t, errors.Join(err, m.Restore(snapshot)))
-	}
+	restored.stateMachines = foundedBy(t, &Manifest{Layout: layout}, source, layout)
 	return restored.claims()
 }
 
@@ -76,7 +69,7 @@ func TestHistoryThatEveryBaseSharesCanBeLostWithoutTheTotals(t *testing.T) {
 
 func TestAFileWithDamagedHistoryKeepsItsTotals(t *testing.T) {
 	b, out := newBusy(t, 1), new(bytes.Buffer)
-	must(t, Take(hollow{b, func(w io.Writer) error { _, err := io.WriteString(w, "rubbish"); return err }}, out))
+	must(t, Take(t.Context(), hollow{b, func(w io.Writer) error { _, err := io.WriteString(w, "rubbish"); return err }}, out))
 	file, err := open(t, out.Bytes())
 	must(t, err)
 	if _, err := file.Verify(func(fsm.Group) {}); !errors.Is(err, ErrIncomplete) {

@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,21 +17,28 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
-// holdMs bounds the copying of snapshots, and how long a backup whose node dies
-// makes outboxes grow. The hold is never renewed: a renewal that is sent twice
-// could hide that it had lapsed.
-const holdMs = 5 * 60 * 1000
+const (
+	// holdMs is how long a hold on an outbox lasts, and so how long a backup whose node has died goes on
+	// costing disk. It is renewed every renewEvery. Below model.RenewedHolds it lasts for unrenewedHoldMs instead.
+	holdMs, unrenewedHoldMs = 60 * 1000, 5 * 60 * 1000
+	renewEvery              = 10 * time.Second
+	// holdingMax ends the renewals for a reader that is too slow, since all that is delivered meanwhile is kept on disk.
+	holdingMax = 30 * time.Minute
+)
 
-// statesAtOnce is how many shards are cut together. Each waits in memory, packed, for its turn in the file.
+// statesAtOnce is how many shards are cut together. Each waits in a spool, packed, for its turn in the file.
 const statesAtOnce = 4
 
-// A step that finds its group unavailable is tried again, every retryEvery, for retryFor. That is
-// chosen to outlast an election, and to end with its last call before a reader gives a silent node up.
+// A step that finds its group unavailable is tried again, every retryEvery, for retryFor. If the directory does
+// not answer either, this node may be the one that is cut off, so after cutOffFor it leaves the backup to another.
 const (
-	retryFor   = 8 * time.Second
+	retryFor   = 5 * time.Minute
+	cutOffFor  = 30 * time.Second
 	retryEvery = 100 * time.Millisecond
 )
 
@@ -41,8 +48,10 @@ type Cluster interface {
 	Layout() fsm.Layout
 	ClusterID() uint64
 	Epoch() uint64
+	Spool() *disk.Spool
 	State(group fsm.Group, packed io.Writer) (last fsm.Stamp, err error)
 	History(group fsm.Group, through uint64, packed io.Writer) error
+	HistoryBetween(group fsm.Group, after, through uint64, packed io.Writer) error
 	StateAndHistory(group fsm.Group, state, history io.Writer) (last fsm.Stamp, err error)
 }
 
@@ -55,49 +64,17 @@ func groupsInOrder(layout fsm.Layout) []fsm.Group {
 	return append(shardsInOrder(layout), fsm.Directory)
 }
 
-// Take writes a backup that holds everything acknowledged before the call.
-// What it has written is of no use if it fails.
-func Take(cluster Cluster, w io.Writer) error {
+// Take writes a backup that holds everything acknowledged before the call. What it has written is of
+// no use if it fails. It pads the file while it has nothing else to send, and stops when ctx ends or w fails.
+func Take(ctx context.Context, cluster Cluster, w io.Writer) error {
 	began := time.Now()
 	t := taker{cluster: cluster, began: began, writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), began)}
 	t.manifest.Lease = rand.Uint64()
-	if err := t.writeShardSnapshots(); err != nil {
+	if err := disk.WhilePadding(ctx, t.pad, t.writeGroups); err != nil {
 		return err
-	}
-	if err := t.writeDirectory(); err != nil {
-		return err
-	}
-	t.manifest.setEpoch(cluster.Epoch())
-	// The directory's level never falls, and no shard's is ever above it.
-	if err := retry(io.Discard, func(io.Writer) error {
-		plan, err := directory.Planning.Call(cluster, fsm.Directory, new(codec.Empty))
-		t.manifest.setLevel(plan.Policy.FeatureLevel())
-		return err
-	}); err != nil {
-		return err
-	}
-	for _, shard := range shardsInOrder(t.manifest.Layout) {
-		if err := t.writeHistory(shard); err != nil {
-			return err
-		}
 	}
 	t.manifest.TakenAt = time.UnixMilli(t.beganAtMs).UTC()
 	return t.finish()
-}
-
-// retry runs a step until its group is available. Once the step has written to w it cannot be repeated.
-func retry(w io.Writer, step func(io.Writer) error) error {
-	var giveUp time.Time
-	for ; ; time.Sleep(retryEvery) {
-		var written byteCount
-		err := step(io.MultiWriter(&written, w))
-		if giveUp.IsZero() {
-			giveUp = time.Now().Add(retryFor)
-		}
-		if !errors.Is(err, fsm.ErrUnavailable) || written > 0 || time.Now().After(giveUp) {
-			return err
-		}
-	}
 }
 
 type taker struct {
@@ -108,6 +85,86 @@ type taker struct {
 	beganAtMs int64
 }
 
+func (t *taker) writeGroups(ctx context.Context) error {
+	if err := t.writeShardSnapshots(ctx); err != nil {
+		return err
+	}
+	if err := t.writeDirectory(ctx); err != nil {
+		return err
+	}
+	t.manifest.setEpoch(t.cluster.Epoch())
+	// The directory's level never falls, and no shard's is ever above it.
+	level, err := t.readLevel(ctx)
+	if err != nil {
+		return err
+	}
+	t.manifest.setLevel(level)
+	for _, shard := range shardsInOrder(t.manifest.Layout) {
+		if err := t.writeShardHistory(ctx, shard); err != nil {
+			return fmt.Errorf("%v: %w", shard, err)
+		}
+	}
+	return nil
+}
+
+// writeShardHistory gives the time of a hold an entry of its own. That has usage, which must outlast damage to the far larger rest.
+func (t *taker) writeShardHistory(ctx context.Context, shard fsm.Group) error {
+	at := t.manifest.Shards[shard.String()]
+	err := t.writeHistory(ctx, historyName(shard), func(w io.Writer) error { return t.cluster.History(shard, cmp.Or(at.HeldAfter, at.Index), w) })
+	if err != nil || at.HeldAfter == 0 {
+		return err
+	}
+	return t.writeHistory(ctx, heldName(shard), func(w io.Writer) error { return t.cluster.HistoryBetween(shard, at.HeldAfter, at.Index, w) })
+}
+
+func (t *taker) readLevel(ctx context.Context) (level model.Level, _ error) {
+	err := t.retry(ctx, func() error {
+		plan, err := directory.Planning.Call(t.cluster, fsm.Directory, new(codec.Empty))
+		level = plan.Policy.FeatureLevel()
+		return err
+	})
+	return level, err
+}
+
+// retry runs a step until its group is available.
+func (t *taker) retry(ctx context.Context, step func() error) error {
+	var failedAt, connectedAt time.Time
+	for ; ctx.Err() == nil; sleep.For(ctx, retryEvery) {
+		err := step()
+		if !errors.Is(err, fsm.ErrUnavailable) || errors.Is(err, errBrokenOff) {
+			return err
+		}
+		if failedAt.IsZero() {
+			failedAt, connectedAt = time.Now(), time.Now()
+		}
+		if time.Since(connectedAt) > cutOffFor/2 {
+			if _, err := directory.Planning.Call(t.cluster, fsm.Directory, new(codec.Empty)); err == nil {
+				connectedAt = time.Now()
+			}
+		}
+		if time.Since(failedAt) > retryFor || time.Since(connectedAt) > cutOffFor {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// errBrokenOff marks a step that cannot be repeated, since a part of it is in the file.
+var errBrokenOff = errors.New("the copy broke off")
+
+// whileWanted is a writer that fails once a context has ended, which ends the work of whoever writes to it.
+type whileWanted struct {
+	ctx context.Context //nolint:containedctx // an io.Writer can be given it in no other way
+	io.Writer
+}
+
+func (w whileWanted) Write(p []byte) (int, error) {
+	if w.ctx.Err() != nil {
+		return 0, context.Cause(w.ctx)
+	}
+	return w.Writer.Write(p)
+}
+
 // noteTime takes an entry that has been logged by now.
 func (t *taker) noteTime(last fsm.Stamp) {
 	t.mu.Lock()
@@ -115,7 +172,16 @@ func (t *taker) noteTime(last fsm.Stamp) {
 	t.beganAtMs = max(t.beganAtMs, last.AtMs-time.Since(t.began).Milliseconds())
 }
 
-func (t *taker) writeShardSnapshots() (err error) {
+func (t *taker) writeShardSnapshots(ctx context.Context) (err error) {
+	level, err := t.readLevel(ctx)
+	if err != nil {
+		return err
+	}
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	// The first failure ends the others' work, and the renewals.
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	var shards []fsm.Group
 	defer func() {
 		if err != nil {
@@ -132,18 +198,47 @@ func (t *taker) writeShardSnapshots() (err error) {
 		shards = layout.TorrentGroups()
 		var holds errgroup.Group
 		for _, shard := range shards {
-			holds.Go(func() error {
-				return retry(io.Discard, func(io.Writer) error { _, err := t.hold(shard, holdMs); return err })
-			})
+			holds.Go(func() error { return t.beginHold(ctx, shard, level, &renewals) })
 		}
 		return layout, holds.Wait()
 	}); err != nil {
 		return err
 	}
-	if err := together(statesAtOnce, t.manifest.Layout.MemberGroups(), t.writeShardSnapshot); err != nil {
+	write := func(group fsm.Group) error {
+		err := t.writeShardSnapshot(ctx, group)
+		if err != nil {
+			end(fmt.Errorf("%v: %w", group, err))
+		}
 		return err
 	}
-	return together(statesAtOnce, shards, t.writeShardSnapshot)
+	if together(statesAtOnce, t.manifest.Layout.MemberGroups(), write) != nil || together(statesAtOnce, shards, write) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+// beginHold holds a shard's outbox until that is released or ctx ends.
+func (t *taker) beginHold(ctx context.Context, shard fsm.Group, level model.Level, renewals *sync.WaitGroup) error {
+	renews, forMs := level.Follows(model.RenewedHolds), int64(unrenewedHoldMs)
+	if renews {
+		forMs = holdMs
+	}
+	if err := t.retry(ctx, func() error { _, err := t.hold(shard, forMs); return err }); err != nil || !renews {
+		return err
+	}
+	renewal := torrent.Lease{ID: t.manifest.Lease, ForMs: holdMs}
+	renewals.Go(func() {
+		for sleep.For(ctx, renewEvery) && time.Since(t.began) < holdingMax {
+			if reply, err := torrent.RenewHold.Call(t.cluster, shard, &renewal); err == nil && reply.Index == 0 {
+				return
+			}
+		}
+	})
+	return t.retry(ctx, func() error {
+		reply, err := torrent.RenewHold.Call(t.cluster, shard, &renewal)
+		t.noteHold(shard, reply.Index)
+		return err
+	})
 }
 
 // together works on a few groups at a time, and begins no more after a failure.
@@ -169,48 +264,38 @@ func (t *taker) hold(shard fsm.Group, forMs int64) (wasHeld bool, _ error) {
 	return reply.WasHeld, err
 }
 
-// cut returns a group's packed state, and notes its position.
-func (t *taker) cut(group fsm.Group) (packed *disk.Gathered, err error) {
-	err = retry(io.Discard, func(io.Writer) error {
-		packed = new(disk.Gathered)
-		last, err := t.cluster.State(group, packed)
+func (t *taker) writeShardSnapshot(ctx context.Context, group fsm.Group) error {
+	packed := t.cluster.Spool()
+	defer packed.Reset()
+	if err := t.retry(ctx, func() error {
+		packed.Reset()
+		last, err := t.cluster.State(group, whileWanted{ctx, packed})
 		t.noteTime(last)
 		t.notePosition(group, last)
 		return err
-	})
-	return packed, err
+	}); err != nil {
+		return err
+	}
+	if group.Kind() == fsm.KindTorrent {
+		if err := t.endHold(ctx, group, packed); err != nil {
+			return err
+		}
+	}
+	return t.writeSnapshot(group, packed.Reader())
 }
 
-func (t *taker) writeShardSnapshot(group fsm.Group) error {
-	snapshot, err := t.cut(group)
-	if err != nil {
-		return err
-	}
-	if group.Kind() != fsm.KindTorrent {
-		return t.writeSnapshot(group, snapshot)
-	}
+// endHold fails unless the hold has lasted until the shard's snapshot.
+func (t *taker) endHold(ctx context.Context, shard fsm.Group, packed *disk.Spool) error {
 	var wasHeld bool
-	if err := retry(io.Discard, func(io.Writer) (err error) { wasHeld, err = t.hold(group, 0); return err }); err != nil {
+	if err := t.retry(ctx, func() (err error) { wasHeld, err = t.hold(shard, 0); return err }); err != nil || wasHeld {
 		return err
-	}
-	if wasHeld {
-		return t.writeSnapshot(group, snapshot)
 	}
 	// The hold has lapsed, or a change of leader has had the release applied twice. The snapshot tells which.
-	var packed bytes.Buffer
-	_, _ = snapshot.WriteTo(&packed) // never fails
-	if err := t.checkHeld(group, packed.Bytes()); err != nil {
+	m := emptyMachine(t.manifest.Layout, shard, nowhere{})
+	err := disk.Unpack(packed.Reader(), func(r io.Reader) error {
+		_, _, err := checkSnapshot(m, r, true)
 		return err
-	}
-	return t.writeSnapshot(group, &packed)
-}
-
-func (t *taker) checkHeld(group fsm.Group, packed []byte) error {
-	snapshot, err := unpackState(bytes.NewReader(packed), true)
-	if err != nil {
-		return err
-	}
-	m, err := restoreMachine(t.manifest.Layout, group, snapshot, new(fsm.MemoryArchive))
+	})
 	if err == nil && !m.(*torrent.Shard).HeldBy(t.manifest.Lease) {
 		return fmt.Errorf("%w: the outbox was not held until its snapshot", fsm.ErrUnavailable)
 	}
@@ -218,27 +303,29 @@ func (t *taker) checkHeld(group fsm.Group, packed []byte) error {
 }
 
 // writeDirectory takes its state and history together, since a torrent's file may be deleted at any time.
-func (t *taker) writeDirectory() error {
-	history, err := t.create(historyName(fsm.Directory))
-	if err != nil {
-		return err
-	}
-	var snapshot *disk.Gathered
-	if err := retry(history, func(history io.Writer) error {
-		snapshot = new(disk.Gathered)
-		last, err := t.cluster.StateAndHistory(fsm.Directory, snapshot, history)
+func (t *taker) writeDirectory(ctx context.Context) error {
+	packed := t.cluster.Spool()
+	defer packed.Reset()
+	if err := t.writeHistory(ctx, historyName(fsm.Directory), func(history io.Writer) error {
+		packed.Reset()
+		last, err := t.cluster.StateAndHistory(fsm.Directory, whileWanted{ctx, packed}, history)
 		t.notePosition(fsm.Directory, last)
 		return err
 	}); err != nil {
-		return err
+		return fmt.Errorf("%v: %w", fsm.Directory, err)
 	}
-	return t.writeSnapshot(fsm.Directory, snapshot)
+	return t.writeSnapshot(fsm.Directory, packed.Reader())
 }
 
-func (t *taker) writeHistory(group fsm.Group) error {
-	entry, err := t.create(historyName(group))
-	if err != nil {
-		return err
-	}
-	return retry(entry, func(w io.Writer) error { return t.cluster.History(group, t.manifest.Shards[group.String()].Index, w) })
+func (t *taker) writeHistory(ctx context.Context, name string, export func(io.Writer) error) error {
+	return t.writeEntry(name, func(entry io.Writer) error {
+		return t.retry(ctx, func() error {
+			var written byteCount
+			err := export(whileWanted{ctx, io.MultiWriter(&written, entry)})
+			if err != nil && written > 0 {
+				return fmt.Errorf("%w: %w", errBrokenOff, err)
+			}
+			return err
+		})
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -20,17 +19,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
-// captureWaitMax is how long a request for state waits for its turn, before it goes ahead
-// without one. It is chosen, well below the silence that ends a transfer.
-const captureWaitMax = 10 * time.Second
-
 type stampValue fsm.Stamp
 
 func (s *stampValue) Code(c *codec.Coder) { codeStamp(c, (*fsm.Stamp)(s)) }
 
 // State writes to w, packed, a group's state with everything committed before the
 // call: a record with the stamp of its last entry, and one with the snapshot. It
-// comes from this node's replica if there is one.
+// comes from this node's replica if there is one. Until it is ready w gets disk.Padding, and the work ends if that fails.
 func (n *Node) State(group fsm.Group, w io.Writer) (last fsm.Stamp, err error) {
 	err = n.engine.Load().copyPart(transfer.Request{Purpose: transfer.State, Group: group}, w, func(r io.Reader) error {
 		if err := transfer.ReadValue(r, (*stampValue)(&last)); err != nil {
@@ -41,6 +36,9 @@ func (n *Node) State(group fsm.Group, w io.Writer) (last fsm.Stamp, err error) {
 	})
 	return last, err
 }
+
+// Spool returns one on this node's disk.
+func (n *Node) Spool() *disk.Spool { return &disk.Spool{Dir: n.config.DataDir} }
 
 // PackState writes what State does.
 func PackState(w io.Writer, last fsm.Stamp, snapshot []byte) error {
@@ -87,20 +85,25 @@ func (n *Node) StateAndHistory(group fsm.Group, state, history io.Writer) (last 
 		return last, err
 	}
 	// The export is one of the engine's tasks, since the store must outlast it.
-	source, w := io.Pipe()
-	defer source.Close()
-	defer context.AfterFunc(e.ctx, func() { w.CloseWithError(errStopped) })()
-	var packed disk.Gathered
+	states, stateSink := io.Pipe()
+	histories, historySink := io.Pipe()
+	defer states.Close()
+	defer histories.Close()
+	end := func(err error) { _, _ = stateSink.CloseWithError(err), historySink.CloseWithError(err) }
+	defer context.AfterFunc(e.ctx, func() { end(errStopped) })()
 	var taken fsm.Stamp
-	e.inbox.enqueue(func() { e.tasks.Go(func() { w.CloseWithError(e.writeWhole(group, &packed, &taken, w)) }) })
-	if _, err := io.Copy(history, source); err != nil {
+	e.inbox.enqueue(func() { e.tasks.Go(func() { end(e.writeWhole(group, stateSink, &taken, historySink)) }) })
+	if _, err := io.Copy(state, states); err != nil {
 		return last, err
 	}
-	_, err = packed.WriteTo(state)
-	return taken, err
+	if _, err := io.Copy(history, histories); err != nil {
+		return last, err
+	}
+	return taken, nil
 }
 
-func (e *engine) writeWhole(group fsm.Group, state io.Writer, last *fsm.Stamp, history io.Writer) (err error) {
+// writeWhole closes state before it writes history.
+func (e *engine) writeWhole(group fsm.Group, state io.WriteCloser, last *fsm.Stamp, history io.Writer) (err error) {
 	// The executor keeps the view until this returns, also if the engine stops before it is taken.
 	views := make(chan *archive.View)
 	ended, end := context.WithCancel(context.Background())
@@ -127,6 +130,9 @@ func (e *engine) writeWhole(group fsm.Group, state io.Writer, last *fsm.Stamp, h
 	view := <-views
 	if view == nil {
 		return fmt.Errorf("%w: this node's archive has failed", fsm.ErrUnavailable)
+	}
+	if err := state.Close(); err != nil {
+		return err
 	}
 	return disk.Pack(yield.Spaced(history), func(w io.Writer) error { return view.Export(w, last.Index) })
 }
@@ -194,11 +200,30 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 
 // writeState writes this node's replica as State does. It calls atCut between two entries, as the state is taken.
 func (e *engine) writeState(group fsm.Group, w io.Writer, atCut func()) (last fsm.Stamp, _ error) {
-	waiting, cancel := context.WithTimeout(e.ctx, captureWaitMax)
-	defer cancel()
-	if err := e.captures.Acquire(waiting, 1); err == nil {
-		defer e.captures.Release(1)
+	// The record begins with its length, and a slow reader must keep neither the snapshot open nor the turn. So it is spooled.
+	snapshot := e.node.Spool()
+	defer snapshot.Reset()
+	pad := func() error {
+		_, err := w.Write(disk.Padding())
+		return err
 	}
+	if err := disk.WhilePadding(e.ctx, pad, func(ctx context.Context) (err error) {
+		last, err = e.capture(ctx, group, snapshot, atCut)
+		return err
+	}); e.ctx.Err() != nil {
+		return last, errStopped
+	} else if err != nil {
+		return last, err
+	}
+	return last, packState(w, last, func(w io.Writer) error { return disk.CopyRecord(w, snapshot.Reader(), snapshot.Len()) })
+}
+
+// capture waits for its turn, and then encodes this node's replica.
+func (e *engine) capture(ctx context.Context, group fsm.Group, snapshot *disk.Spool, atCut func()) (last fsm.Stamp, _ error) {
+	if err := e.captures.Acquire(ctx, 1); err != nil {
+		return last, err
+	}
+	defer e.captures.Release(1)
 	var pieces iter.Seq[[]byte]
 	inspected := make(chan struct{})
 	e.inbox.enqueue(func() {
@@ -216,11 +241,10 @@ func (e *engine) writeState(group fsm.Group, w io.Writer, atCut func()) (last fs
 	if last.Index == 0 {
 		return last, errors.New("this node no longer holds the group")
 	}
-	// The record begins with its length, so the pieces are gathered. That comes before the
-	// first write, because a slow reader would keep its snapshot open.
-	var snapshot disk.Gathered
 	for piece := range e.groups[group].interleave(pieces) {
-		_, _ = snapshot.Write(piece)
+		if _, _ = snapshot.Write(piece); ctx.Err() != nil {
+			break
+		}
 	}
-	return last, packState(w, last, snapshot.WriteRecord)
+	return last, ctx.Err()
 }

@@ -36,6 +36,10 @@ type LogRequest struct {
 	StoredMs int64
 	// Epoch is that of the entries in After, or zero if the cluster may be too old to take it. It travels beside the coded form.
 	Epoch uint64
+	// Padded asks for empty records before the reply, while entries are on their way to the node. It travels beside too.
+	Padded bool
+	// Arriving, unless nil, is called as they come, from any goroutine and perhaps after the reply. If it fails, their transfer ends.
+	Arriving func() error
 }
 
 // Code implements codec.Value.
@@ -89,7 +93,7 @@ func (r *tailRequest) Code(c *codec.Coder) {
 
 // forNoGroup returns a copy to which groups can be added.
 func (r *tailRequest) forNoGroup() *tailRequest {
-	return &tailRequest{LogRequest: LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: r.StoredMs}, closedMs: r.closedMs}
+	return &tailRequest{LogRequest: LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: r.StoredMs, Arriving: r.Arriving}, closedMs: r.closedMs}
 }
 
 type excerpts = codec.List[replica.Excerpt, *replica.Excerpt]
@@ -261,7 +265,7 @@ func (e *engine) readTailsOf(holder roster.NodeID, request *tailRequest) excerpt
 // fetchTails also reports whether the other node answered.
 func (e *engine) fetchTails(holder roster.NodeID, request *tailRequest) (excerpts, bool) {
 	answer := make(chan excerpts, 1)
-	var heard noticing
+	heard := noticing{arriving: request.Arriving}
 	go func() {
 		defer close(answer)
 		var found excerpts
@@ -291,11 +295,16 @@ func (e *engine) fetchTails(holder roster.NodeID, request *tailRequest) (excerpt
 }
 
 // noticing is set by each write.
-type noticing struct{ atomic.Bool }
+type noticing struct {
+	atomic.Bool
+	arriving func() error
+}
 
-func (n *noticing) Write(p []byte) (int, error) {
-	n.Store(true)
-	return len(p), nil
+func (n *noticing) Write(p []byte) (_ int, err error) {
+	if n.Store(true); n.arriving != nil {
+		err = n.arriving()
+	}
+	return len(p), err
 }
 
 // writeTails answers another node's readTailsOf.

@@ -96,6 +96,8 @@ type fixture struct {
 	*fakeCluster
 	server   *Server
 	registry *prometheus.Registry
+	// delivered is the upload that has left each torrent shard.
+	delivered [fsm.ShardsMax]int64
 }
 
 // start serves a directory that holds two members and torrent A.

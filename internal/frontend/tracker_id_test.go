@@ -26,24 +26,21 @@ func TestAnEchoedTrackerIDCarriesTheRunningTotals(t *testing.T) {
 	}
 }
 
-// uploaded sums all that the shard of a torrent has counted. It confirms no batch.
-func (f *fixture) uploaded(hash string) (total int64) {
+// uploaded empties the outbox of a torrent's shard, and sums all that it has ever counted.
+func (f *fixture) uploaded(hash string) int64 {
 	group := f.server.layout.TorrentGroup(model.InfoHash([]byte(hash)))
-	if _, err := torrent.HoldOutbox.Call(f.fakeCluster, group, &torrent.Lease{ID: 1, ForMs: 60_000}); err != nil {
-		f.Fatal(err)
-	}
 	for cursors := new(torrent.Cursors); ; {
 		deliveries, err := torrent.Cut.Call(f.fakeCluster, group, cursors)
 		if err != nil {
 			f.Fatal(err)
 		}
 		if len(deliveries) == 0 {
-			return total
+			return f.delivered[group.Index()]
 		}
 		for _, d := range deliveries {
 			*cursors = append(*cursors, outbox.Cursor{Destination: d.Destination, Seq: d.Batch.Seq})
 			for _, usage := range d.Batch.Usage {
-				total += usage.Uploaded
+				f.delivered[group.Index()] += usage.Uploaded
 			}
 		}
 	}

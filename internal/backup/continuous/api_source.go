@@ -22,7 +22,7 @@ import (
 const (
 	// logsSilenceMax turns to the next node. It is just over what a node takes that waits for two others.
 	logsSilenceMax = 3200 * time.Millisecond
-	// partWaitMax is how long a busy node may take to encode a snapshot.
+	// partWaitMax is how long a node may take to begin. One of 0.7.0 sends no padding while it encodes a snapshot.
 	partWaitMax = time.Minute
 )
 
@@ -40,8 +40,15 @@ func (a *API) Logs(ctx context.Context, request *cluster.LogRequest) (logs *clus
 	if request.Epoch != 0 {
 		query += fmt.Sprintf("&epoch=%x", request.Epoch)
 	}
+	if request.Padded {
+		query += "&padded=true"
+	}
 	err = a.Stream(client.Hurried(ctx, logsSilenceMax), http.MethodGet, "/v1/backup/log"+query, "", nil, func(r io.Reader) error {
-		record, err := disk.ReadRecord(r, nil, cluster.LogsBytesMax)
+		var record []byte
+		var err error
+		for len(record) == 0 && err == nil {
+			record, err = disk.ReadRecord(r, nil, cluster.LogsBytesMax)
+		}
 		logs = new(cluster.Logs)
 		_, unfinished := io.Copy(io.Discard, r) // so that the connection is used again
 		return cmp.Or(err, unfinished, codec.Decode(record, logs))

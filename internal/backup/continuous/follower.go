@@ -189,7 +189,7 @@ func (f *Follower) Round(ctx context.Context) error {
 		}
 	}
 	f.upkeep.collect()
-	request := cluster.LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: f.head.storedMs()}
+	request := cluster.LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: f.head.storedMs(), Padded: f.head.Level.Follows(model.PaddedLogs)}
 	for _, g := range f.head.Groups {
 		request.After[g.Group] = g.Stamp()
 	}

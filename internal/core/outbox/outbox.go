@@ -84,16 +84,20 @@ func (o *Outbox) Items() int {
 // it holds again, and the destinations' own cursors sort out the repeats.
 func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery { return o.cut(cursors, held, false) }
 
+func appliedBy(destination fsm.Group, cursors []Cursor) (seq uint64) {
+	for _, cursor := range cursors {
+		if cursor.Destination == destination {
+			seq = max(seq, cursor.Seq)
+		}
+	}
+	return seq
+}
+
 func (o *Outbox) cut(cursors []Cursor, held, runs bool) []Delivery {
 	var deliveries []Delivery
 	for i := range o.queues {
 		q, destination := &o.queues[i], fsm.NewGroup(fsm.KindMember, i)
-		var applied uint64
-		for _, cursor := range cursors {
-			if cursor.Destination == destination {
-				applied = max(applied, cursor.Seq)
-			}
-		}
+		applied := appliedBy(destination, cursors)
 		if !held {
 			q.sealed = slices.DeleteFunc(q.sealed, func(b Batch) bool { return b.Seq <= applied })
 			q.recycle(applied)

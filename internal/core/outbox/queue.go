@@ -18,6 +18,8 @@ type queue struct {
 	findings []queuedFinding
 	outages  []model.Period
 	shelf    shelf
+	// held is the last batch that was moved to the archive for the backups that are running, or zero.
+	held uint64
 	// confirmed is renewed every SpillKeptMs.
 	confirmed confirmation
 

@@ -44,7 +44,8 @@ func (o *Outbox) Dropped(destination fsm.Group, archive fsm.Archive) (uint64, er
 
 // Requeue replaces the batches that a destination has not confirmed.
 func (o *Outbox) Requeue(destination fsm.Group, batches []Batch) {
-	o.queues[destination.Index()].sealed = slices.Clone(batches)
+	q := &o.queues[destination.Index()]
+	q.sealed, q.held = slices.Clone(batches), 0
 }
 
 // RowsTaken returns how many of a destination's waiting rows it has had. They are in the archives, and findings visits all that it has taken.
@@ -86,7 +87,7 @@ func (o *Outbox) RowsTaken(
 // of the waiting rows, it keeps those after RowsTaken, and the usage that the batches through taken cannot have held.
 func (o *Outbox) Discard(destination fsm.Group, taken, rowsTaken uint64) uint64 {
 	q := &o.queues[destination.Index()]
-	if q.sealed = nil; rowsTaken < uint64(q.shelf.waiting()) {
+	if q.sealed, q.held = nil, 0; rowsTaken < uint64(q.shelf.waiting()) {
 		q.shelf.numbered += rowsTaken
 		for q.seq < taken && len(q.usage)+len(q.outages) > 0 {
 			q.sealUsage(o.source)

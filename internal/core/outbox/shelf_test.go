@@ -45,7 +45,7 @@ func (s *shelving) add(findings int) {
 
 func (s *shelving) shelve() {
 	s.Shelve(s.cursor.Destination, SpillFindingsMin, &s.archive)
-	s.SpillUsage(s.cursor.Destination, &s.archive)
+	s.SpillUsage(s.cursor.Destination, SpillUsageMin, &s.archive)
 }
 
 // deliverOne reports whether there was a batch.

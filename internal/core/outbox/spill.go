@@ -21,6 +21,8 @@ const (
 	SpillFindingsMin = 8 * BatchFindingsMax
 	// SpillUsageMin is the same for usage, which is smaller and mostly adds up.
 	SpillUsageMin = 16 * BatchUsageMax
+	// SpillSlowUsageMin is how much may wait for one that is only slow. It takes 7 MiB.
+	SpillSlowUsageMin = 2 * SpillUsageMin
 
 	// SpillKeptMs is the least time for which a delivered batch stays in the archive. The most is twice that.
 	SpillKeptMs = 7 * model.DayMs
@@ -53,9 +55,9 @@ func (o *Outbox) Spill(destination fsm.Group, archive fsm.Archive) {
 	}
 }
 
-// SpillUsage moves a destination's waiting usage to the archive if it is much, and no finding with it. It needs feature level 5.
-func (o *Outbox) SpillUsage(destination fsm.Group, archive fsm.Archive) {
-	if q := o.queueFor(destination); q != nil && len(q.usage) >= SpillUsageMin {
+// SpillUsage moves a destination's waiting usage to the archive if it is at least so much, and no finding with it. It needs feature level 5.
+func (o *Outbox) SpillUsage(destination fsm.Group, least int, archive fsm.Archive) {
+	if q := o.queueFor(destination); q != nil && len(q.usage) >= least {
 		o.spill(destination, archive, q.sealUsage, func() bool { return len(q.usage) > 0 })
 	}
 }
@@ -73,6 +75,7 @@ func (o *Outbox) spill(destination fsm.Group, archive fsm.Archive, seal func(sou
 	for more() {
 		batch := spilledBatch{seal(o.source)}
 		archive.Put(spillKey(destination, batch.Seq), codec.Encode(&batch))
+		fsm.Pause(archive)
 	}
 	if last := len(q.sealed) - 1; last >= 0 && q.sealed[last].Spilled() {
 		q.sealed = q.sealed[:last:last]
@@ -95,7 +98,7 @@ func (f *confirmation) Code(c *codec.Coder) {
 func (o *Outbox) TrimSpilled(nowMs int64, archive fsm.Archive) {
 	for i := range o.queues {
 		q, destination := &o.queues[i], fsm.NewGroup(fsm.KindMember, i)
-		if nowMs-q.confirmed.atMs < SpillKeptMs {
+		if nowMs-q.confirmed.atMs < SpillKeptMs || q.held > 0 { // in the backup, what is held is not confirmed
 			continue
 		}
 		if q.confirmed.seq > 0 {
@@ -119,10 +122,12 @@ func restoredKey(destination fsm.Group, last uint64) []byte {
 	return spillKey(destination, math.MaxUint64-last)
 }
 
-// NoteRestore lets deliveries get past the spilled batches that a backup lacks. Every later batch would wait for them for good.
+// NoteRestore offers again what was held for the backup. It also lets deliveries get
+// past the spilled batches that the backup lacks. Every later batch would wait for them for good.
 func (o *Outbox) NoteRestore(archive fsm.Archive) {
 	for i := range o.queues {
 		q := &o.queues[i]
+		q.offerHeld(o.source)
 		note := func(last uint64) {
 			archive.Put(restoredKey(fsm.NewGroup(fsm.KindMember, i), last), codec.Encode(&spilledBatch{Batch{Source: o.source, Seq: last}}))
 		}
@@ -147,6 +152,14 @@ func Unspill(archive fsm.Archive, cursor *Cursor) (Batch, error) {
 		return found, err
 	}
 	found, err := firstAfter(cursor.Seq)
+	if err == nil && found.Row != 0 { // it was held
+		var row Batch
+		row, err = firstAfter(found.Row - 1)
+		if row.Seq == found.Row { // or else a restore has lost it
+			found.Findings = row.Findings
+		}
+		found.Row = 0
+	}
 	if err != nil || found.Seq == cursor.Seq+1 {
 		return found, err
 	}

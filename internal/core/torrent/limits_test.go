@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -156,13 +157,21 @@ func TestLeaseHoldsDeliveredBatches(t *testing.T) {
 	r.nowMs += model.DayMs // an outage, which runs no lease out
 	kept := func() bool {
 		r.deliver()
-		return call(r, torrent.ReadStats, codec.Empty{}).OutboxItems > 0
+		if call(r, torrent.ReadStats, codec.Empty{}).OutboxItems > 0 {
+			t.Error("a delivered batch is in memory")
+		}
+		restored := torrent.New(group, layout, r.policy, &r.archive)
+		if err := restored.Restore(r.shard.Snapshot(nil)); err != nil {
+			t.Fatal(err)
+		}
+		restored.NoteRestore()
+		return restored.Outbox().Items() > 0
 	}
-	if !kept() || !call(r, torrent.HoldOutbox, lease).WasHeld {
+	if !kept() || call(r, torrent.RenewHold, lease).Index == 0 || !call(r, torrent.HoldOutbox, lease).WasHeld {
 		t.Error("the lease did not hold")
 	}
 	r.pass(lease.ForMs)
-	if kept() || call(r, torrent.HoldOutbox, lease).WasHeld {
+	if kept() || call(r, torrent.RenewHold, lease).Index != 0 || call(r, torrent.HoldOutbox, lease).WasHeld {
 		t.Error("the lease did not run out")
 	}
 }
@@ -262,6 +271,21 @@ func TestPartialSeedsAreIncomplete(t *testing.T) {
 		r.restart()
 		if scraped := call(r, torrent.Scrape, torrent.Hashes{a.InfoHash})[0]; announced != step.want || scraped != step.want {
 			t.Errorf("after %+v the reply has %+v and a scrape %+v", step, announced, scraped)
+		}
+	}
+}
+
+func TestUsageForASlowMemberShardLeavesMemory(t *testing.T) {
+	r := newRig(t, shortIntervalMs)
+	destination, queued := layout.MemberGroup(1), 0
+	for range 5 { // It takes a batch for every twenty that come, and never fails.
+		for range 20 * outbox.BatchUsageMax {
+			queued++
+			r.shard.Outbox().AddUsage(&outbox.Usage{Member: 1, InfoHash: hashOf(queued), Uploaded: 1})
+		}
+		r.cursors = torrent.Cursors{{Destination: destination, Seq: call(r, torrent.Cut, r.cursors)[0].Batch.Seq}}
+		if items := r.shard.Outbox().Items(); items > outbox.SpillSlowUsageMin+outbox.RunBatchesMax*outbox.BatchUsageMax {
+			t.Fatalf("%d of %d usages are in memory", items, queued)
 		}
 	}
 }

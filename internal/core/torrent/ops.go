@@ -54,6 +54,8 @@ var (
 	EraseMember = fsm.Command(11, (*Shard).eraseMember)
 	// HoldOutbox keeps delivered batches for the length of a backup.
 	HoldOutbox = fsm.Command(12, command((*sealing.Sealer).HoldOutbox))
+	// RenewHold is HoldOutbox for a lease that is still in force. So no repeat of it can hide that the lease had lapsed.
+	RenewHold = fsm.Command(231, command((*sealing.Sealer).RenewHold)).Since(model.Level(model.RenewedHolds))
 	// Keep exempts recorded windows from retention, for good.
 	Keep = fsm.Command(13, command((*sealing.Sealer).Keep))
 	// Spill moves the findings for a member shard that does not answer to the archive, if they are many.
@@ -95,7 +97,7 @@ var (
 )
 
 var table = fsm.NewTable[*Shard](
-	Witness, Tick, fsm.Command(sealCode, command((*sealing.Sealer).Seal)), SealPacked, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
+	Witness, Tick, fsm.Command(sealCode, command((*sealing.Sealer).Seal)), SealPacked, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, RenewHold, Keep,
 	TakeCensus, ReadHomeTime, NoteCensus, ExpectDownloads, ShardsWithoutDownloads,
 	Split, AnnounceOverdue, handOver, takeOver, readSeeding, Spill, Unspill, ReadBatch, ReadMarks, OwesFindings, ReadGauges, ReadRetention,
 	Scrape, Due, DueExcept, fsm.LongQuery(sealedCode, longQuery((*sealing.Sealer).SealedEncoded)), Tasks, fsm.Query(recordedCode, query((*sealing.Sealer).Recorded)),

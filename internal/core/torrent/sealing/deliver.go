@@ -37,10 +37,22 @@ func (s *Sealer) Cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 			s.outbox.Shelve(destination, outbox.ShelveFindingsMin, s.archive)
 		}
 	}
-	if s.Policy.Follows(model.RunsOfUsage) {
-		return s.outbox.CutRuns(*cursors, len(s.leases) > 0), nil
+	held := len(s.leases) > 0
+	if s.Policy.Follows(model.QueuesOnDisk) {
+		for _, destination := range s.Layout.MemberGroups() {
+			s.outbox.SpillUsage(destination, outbox.SpillSlowUsageMin, s.archive)
+		}
+		if held {
+			s.outbox.Hold(*cursors, s.archive)
+		} else {
+			s.outbox.Release()
+		}
+		held = false
 	}
-	deliveries := s.outbox.Cut(*cursors, len(s.leases) > 0)
+	if s.Policy.Follows(model.RunsOfUsage) {
+		return s.outbox.CutRuns(*cursors, held), nil
+	}
+	deliveries := s.outbox.Cut(*cursors, held)
 	if !s.Policy.Follows(model.DeliveredThrough) {
 		for i := range deliveries {
 			deliveries[i].SpilledAfter = 0 // a node of the last release could not decode it
@@ -54,7 +66,7 @@ func (s *Sealer) Spill(_ fsm.Stamp, stuck *outbox.Cursor) (codec.Empty, error) {
 	switch {
 	case s.Policy.Follows(model.ShelvedFindings):
 		s.outbox.Shelve(stuck.Destination, outbox.SpillFindingsMin, s.archive)
-		s.outbox.SpillUsage(stuck.Destination, s.archive)
+		s.outbox.SpillUsage(stuck.Destination, outbox.SpillUsageMin, s.archive)
 	case s.Policy.CompactHistory: // the first release would not know a spilled batch
 		s.outbox.Spill(stuck.Destination, s.archive)
 	}
@@ -88,6 +100,15 @@ func (s *Sealer) HoldOutbox(_ fsm.Stamp, request *Lease) (LeaseReply, error) {
 		s.leases = append(s.leases, lease{Lease: *request, renewedAtMs: s.Clock.NowMs})
 	}
 	return LeaseReply{WasHeld: i >= 0}, nil
+}
+
+// RenewHold implements the operation of that name.
+func (s *Sealer) RenewHold(at fsm.Stamp, request *Lease) (Renewal, error) {
+	if !s.IsHeldBy(request.ID) {
+		return Renewal{}, nil
+	}
+	_, err := s.HoldOutbox(at, request)
+	return Renewal{at.Index}, err
 }
 
 // AddUsage queues usage of a swarm for the ledger.

@@ -120,7 +120,7 @@ type Lease struct {
 	ForMs int64
 }
 
-// LeaseMsMax bounds a Lease, so that a backup that dies cannot fill memory.
+// LeaseMsMax bounds a Lease, so that a backup that dies does not hold for good.
 const LeaseMsMax = 10 * 60 * 1000
 
 // Code implements codec.Value.
@@ -151,3 +151,12 @@ func (r *SealUnauditableRequest) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Unauditable)
 	r.SealWithEarlierRequest.Code(c)
 }
+
+// Renewal is RenewHold's reply.
+type Renewal struct {
+	// Index is that of its entry, or zero if the lease was not in force.
+	Index uint64
+}
+
+// Code implements codec.Value.
+func (r *Renewal) Code(c *codec.Coder) { codec.Uint(c, &r.Index) }

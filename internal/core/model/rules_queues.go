@@ -1,0 +1,10 @@
+package model
+
+// QueuesOnDisk moves to the archive the batches that a backup holds, and the usage that waits for a slow member shard.
+const QueuesOnDisk = Rule(Level7)
+
+// RenewedHolds lets a backup prolong its hold on an outbox, so that the hold can be short however long the backup is.
+const RenewedHolds = Rule(Level7)
+
+// PaddedLogs lets a follower ask a node to show that it is still fetching entries from other nodes.
+const PaddedLogs = Rule(Level7)
