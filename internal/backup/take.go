@@ -229,7 +229,7 @@ func (t *taker) beginHold(ctx context.Context, shard fsm.Group, level model.Leve
 	renewal := torrent.Lease{ID: t.manifest.Lease, ForMs: holdMs}
 	renewals.Go(func() {
 		for sleep.For(ctx, renewEvery) && time.Since(t.began) < holdingMax {
-			if reply, err := torrent.RenewHold.Call(t.cluster, shard, &renewal); err == nil && reply.Index == 0 {
+			if reply, err := torrent.RenewHold.Call(t.cluster, shard, &renewal); err == nil && !reply.Held {
 				return
 			}
 		}

@@ -167,11 +167,11 @@ func TestLeaseHoldsDeliveredBatches(t *testing.T) {
 		restored.NoteRestore()
 		return restored.Outbox().Items() > 0
 	}
-	if !kept() || call(r, torrent.RenewHold, lease).Index == 0 || !call(r, torrent.HoldOutbox, lease).WasHeld {
+	if !kept() || !call(r, torrent.RenewHold, lease).Held || !call(r, torrent.HoldOutbox, lease).WasHeld {
 		t.Error("the lease did not hold")
 	}
 	r.pass(lease.ForMs)
-	if kept() || call(r, torrent.RenewHold, lease).Index != 0 || call(r, torrent.HoldOutbox, lease).WasHeld {
+	if kept() || call(r, torrent.RenewHold, lease).Held || call(r, torrent.HoldOutbox, lease).WasHeld {
 		t.Error("the lease did not run out")
 	}
 }

@@ -108,7 +108,7 @@ func (s *Sealer) RenewHold(at fsm.Stamp, request *Lease) (Renewal, error) {
 		return Renewal{}, nil
 	}
 	_, err := s.HoldOutbox(at, request)
-	return Renewal{at.Index}, err
+	return Renewal{true, at.Index}, err
 }
 
 // AddUsage queues usage of a swarm for the ledger.

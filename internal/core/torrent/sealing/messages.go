@@ -154,9 +154,13 @@ func (r *SealUnauditableRequest) Code(c *codec.Coder) {
 
 // Renewal is RenewHold's reply.
 type Renewal struct {
-	// Index is that of its entry, or zero if the lease was not in force.
+	// Held says that the lease was in force, and Index is that of the renewal's entry.
+	Held  bool
 	Index uint64
 }
 
 // Code implements codec.Value.
-func (r *Renewal) Code(c *codec.Coder) { codec.Uint(c, &r.Index) }
+func (r *Renewal) Code(c *codec.Coder) {
+	codec.Bool(c, &r.Held)
+	codec.Uint(c, &r.Index)
+}
