@@ -24,7 +24,9 @@ func TestHeldBatchesLeaveMemoryAndComeAgainAfterARestore(t *testing.T) {
 	s.add(10)
 	s.NoteRestore(&s.archive)
 	s.TrimSpilled(365*model.DayMs+s.added*SpillKeptMs, &s.archive)
-	for s.cursor, s.used, s.findingsSeen = copied.cursor, copied.used, s.findingsSeen[:100]; s.deliverOne(); {
+	s.cursor, s.used, s.findingsSeen = copied.cursor, copied.used, s.findingsSeen[:100]
+	for more := true; more; {
+		more = s.deliverOne()
 	}
 	if s.used != s.added || int64(len(s.findingsSeen)) != s.added {
 		t.Errorf("of %d, %d usages and %d findings have arrived", s.added, s.used, len(s.findingsSeen))
