@@ -66,6 +66,7 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	keepBudget(settings.MemoryBudget)
 	if len(c.DataDir) == 0 {
 		c.DataDir = []string{settings.DataDir}
 	}

@@ -11,13 +11,19 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/backup"
 	"github.com/lanternhold/lanternhold/internal/backup/continuous"
+	"github.com/lanternhold/lanternhold/internal/node/budget"
+	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
 // faultsShownMax keeps the report of a lost folder readable.
 const faultsShownMax = 20
 
-// replayGCPercent lets a replay, which holds every shard, fit on a machine that was sized for a node.
-const replayGCPercent = 30
+// keepBudget has a command that loads shards keep within a node's budget, or else within what its machine and its cgroups leave.
+func keepBudget(configured config.MemoryBudget) {
+	bytes := int64(budget.Find(os.DirFS("/"), uint64(configured)))
+	const outsideHeapShare = 10 // the archives' caches, and the program itself
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), bytes-bytes/outsideHeapShare))
+}
 
 // backupSource is the arguments of the commands that read a backup.
 type backupSource struct {
@@ -55,9 +61,6 @@ func (s *backupSource) isContinuous() (bool, error) {
 }
 
 func (s *backupSource) openContinuous(ctx context.Context) (*continuous.Reader, error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(replayGCPercent)
-	}
 	keys, err := continuous.ReadKeys(s.Identity)
 	if err != nil {
 		return nil, err

@@ -41,6 +41,7 @@ func (c *mendCommand) Run(ctx context.Context) error {
 		fmt.Println("This node lacks no history.")
 		return nil
 	}
+	keepBudget(settings.MemoryBudget)
 	source, err := c.openMender(ctx)
 	if err != nil {
 		return err

@@ -51,6 +51,14 @@ type restorable interface {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
+	settings := new(config.Node)
+	if c.Config != "" {
+		var err error
+		if settings, err = config.Load(c.Config); err != nil {
+			return err
+		}
+	}
+	keepBudget(settings.MemoryBudget)
 	if isContinuous, err := c.isContinuous(); err != nil {
 		return err
 	} else if isContinuous {

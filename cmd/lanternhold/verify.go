@@ -29,6 +29,7 @@ type continuousSummary struct {
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
+	keepBudget(0)
 	var summary any
 	isContinuous, err := c.isContinuous()
 	if isContinuous {

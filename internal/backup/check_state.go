@@ -9,15 +9,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-// checkChunkBytes is how much of a snapshot a check reads at once.
-const checkChunkBytes = 256 << 10
-
-// checkState decodes the state of a group in one entry. It holds neither the whole snapshot nor the whole state of an fsm.Checker.
-func (f *File) checkState(group fsm.Group, name string) (groupContents, error) {
-	m := emptyMachine(f.Layout, group, new(fsm.MemoryArchive))
-	contents := groupContents{lastIndex: f.Shards[group.String()].Index}
-	check := func(r io.Reader) (err error) {
-		contents.inventory, contents.stateBytes, err = checkSnapshot(m, r, f.Version > 1)
+// decodeState has use read a group's snapshot as a stream of so many bytes, into m.
+func (f *File) decodeState(group fsm.Group, m fsm.StateMachine, use func(c *codec.Coder, bytes int) error) error {
+	decode := func(r io.Reader) error {
+		bytes, err := openState(r, f.Version > 1)
+		if err == nil {
+			err = use(stateDecoder(r, bytes), bytes)
+		}
 		if err != nil {
 			// Damage is better told by the checksum, which comes last.
 			if _, damage := io.Copy(io.Discard, r); damage != nil {
@@ -26,37 +24,47 @@ func (f *File) checkState(group fsm.Group, name string) (groupContents, error) {
 		}
 		return err
 	}
-	if err := f.read(name, func(packed io.Reader) error { return disk.Unpack(packed, check) }); err != nil {
-		return contents, err
+	if err := f.read(snapshotName(group), func(packed io.Reader) error { return disk.Unpack(packed, decode) }); err != nil {
+		return err
 	}
-	return contents, checkSplit(f.Layout, group, m)
+	return checkSplit(f.Layout, group, m)
 }
 
-func checkSnapshot(m fsm.StateMachine, r io.Reader, stamped bool) (_ fsm.Inventory, bytes int, _ error) {
-	checker, large := m.(fsm.Checker)
-	if !large {
-		snapshot, err := readState(r, stamped)
-		if err == nil {
-			err = m.Restore(snapshot)
-		}
-		if err != nil {
-			return nil, 0, err
-		}
-		return m.(fsm.Inventoried).Inventory(), len(snapshot), nil
-	}
+// openState reads what comes before the snapshot in an unpacked state, and returns the snapshot's length.
+func openState(r io.Reader, stamped bool) (bytes int, _ error) {
 	if stamped {
-		if _, err := disk.ReadRecord(r, nil, stampBytesMax); err != nil {
-			return nil, 0, err
+		if _, err := disk.ReadRecord(r, nil, stampBytesMax); err != nil { // the manifest has it too
+			return 0, err
 		}
 	}
-	bytes, err := disk.ReadRecordLength(r, nil, datadir.SnapshotBytesMax)
-	if err != nil {
-		return nil, 0, err
-	}
-	c := codec.StreamDecoder(bytes, checkChunkBytes, func(chunk []byte) error {
-		_, err := io.ReadFull(r, chunk)
+	return disk.ReadRecordLength(r, nil, datadir.SnapshotBytesMax)
+}
+
+// Load returns a group's machine, as it was copied.
+func (f *File) Load(group fsm.Group, history fsm.Archive) (fsm.StateMachine, error) {
+	m := emptyMachine(f.Layout, group, history)
+	return m, f.decodeState(group, m, func(c *codec.Coder, _ int) error { return restoreFrom(m, c) })
+}
+
+// check decodes the state of a group. Its machine is whole only if it is no fsm.Checker, and otherwise has little but its policy.
+func (f *File) check(group fsm.Group) (fsm.StateMachine, groupContents, error) {
+	m, contents := emptyMachine(f.Layout, group, nowhere{}), groupContents{lastIndex: f.Shards[group.String()].Index}
+	err := f.decodeState(group, m, func(c *codec.Coder, bytes int) (err error) {
+		contents.inventory, err = checkSnapshot(m, c)
+		contents.stateBytes = bytes
 		return err
 	})
-	inventory := checker.Check(&c)
-	return inventory, bytes, c.Finish()
+	return m, contents, err
+}
+
+// checkSnapshot holds neither the whole snapshot nor the whole state of an fsm.Checker.
+func checkSnapshot(m fsm.StateMachine, c *codec.Coder) (fsm.Inventory, error) {
+	if checker, large := m.(fsm.Checker); large {
+		inventory := checker.Check(c)
+		return inventory, c.Finish()
+	}
+	if err := restoreFrom(m, c); err != nil {
+		return nil, err
+	}
+	return m.(fsm.Inventoried).Inventory(), nil
 }

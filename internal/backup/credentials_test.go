@@ -21,8 +21,7 @@ func TestARestoreDropsTheCredentialsThatItReplaces(t *testing.T) {
 	must(t, err)
 	source, err := file.movingIn()
 	must(t, err)
-	snapshot, err := source.State(fsm.Directory, new(fsm.MemoryArchive))
-	must(t, err)
+	snapshot := stateWith(t, source, fsm.Directory, new(fsm.MemoryArchive))
 	restored, err := restoreMachine(layout, fsm.Directory, snapshot, nil)
 	must(t, err)
 	for holder, want := range stays {

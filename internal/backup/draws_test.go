@@ -28,8 +28,7 @@ func TestARestoredClusterHoldsNoTrialThatWasDrawnBeforeTheBackup(t *testing.T) {
 	}
 	restored, err := file.movingIn()
 	must(t, err)
-	snapshot, err := restored.State(shard, new(fsm.MemoryArchive))
-	must(t, err)
+	snapshot := stateWith(t, restored, shard, new(fsm.MemoryArchive))
 	must(t, b.stateMachines[shard].Restore(snapshot))
 	if stands() {
 		t.Error("the trial is still open")

@@ -2,17 +2,13 @@ package backup
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"os"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -45,20 +41,18 @@ func (m *Manifest) DefaultLayout() fsm.Layout {
 }
 
 // inLayout gives use the backup's groups, which it divides if the new cluster has more.
-func (m *Manifest) inLayout(target fsm.Layout, source cluster.Source, use func(cluster.Source) error) (err error) {
+func (m *Manifest) inLayout(target fsm.Layout, source cluster.Source, use func(cluster.Source) error) error {
 	if target == m.Layout.AfterSplits(0) {
 		return use(source)
 	}
-	scratch, err := os.MkdirTemp("", "lanternhold-restore-")
+	store, release, err := openScratch()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	store, err := archive.Open(vfs.Default, filepath.Join(scratch, "archive"), slog.New(slog.DiscardHandler), archive.Serving)
-	if err != nil {
-		return err
-	}
-	return errors.Join(use(newEnlarged(source, m.Layout, target, store)), store.Close())
+	defer release()
+	divided := newEnlarged(source, m.Layout, target, store)
+	defer divided.close()
+	return use(divided)
 }
 
 // found writes a founder's data directory.
@@ -70,9 +64,11 @@ func (m *Manifest) found(config cluster.Config, source cluster.Source) error {
 func (m *Manifest) rehearse(source cluster.Source) error {
 	return m.inLayout(m.DefaultLayout(), source, func(source cluster.Source) error {
 		for _, group := range groupsInOrder(m.DefaultLayout()) {
-			if _, err := source.State(group, nowhere{}); err != nil {
+			pieces, err := source.State(group, nowhere{})
+			if err != nil {
 				return fmt.Errorf("a restore would fail: %v: %w", group, err)
 			}
+			pieces(func([]byte) bool { return true })
 		}
 		return nil
 	})
@@ -91,13 +87,21 @@ type enlarged struct {
 	from, to fsm.Layout
 	// scratch holds the old shards' history, so that it can be read in order.
 	scratch *archive.Store
+	// states has their snapshots, once the restore's own entry is made.
+	states  map[fsm.Group]*disk.Spool
 	windows map[fsm.Group]*window.History
 	// directory is loaded only if a row needs it.
 	directory *directory.Directory
 }
 
 func newEnlarged(old cluster.Source, from, to fsm.Layout, scratch *archive.Store) *enlarged {
-	return &enlarged{old: old, from: from, to: to, scratch: scratch, windows: map[fsm.Group]*window.History{}}
+	return &enlarged{old: old, from: from, to: to, scratch: scratch, states: map[fsm.Group]*disk.Spool{}, windows: map[fsm.Group]*window.History{}}
+}
+
+func (e *enlarged) close() {
+	for _, state := range e.states {
+		state.Reset()
+	}
 }
 
 // origin returns the old group that a new one is part of.
@@ -128,7 +132,7 @@ func (e *enlarged) History(group fsm.Group, read func(io.Reader) error) error {
 	return nil
 }
 
-func (e *enlarged) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
+func (e *enlarged) State(group fsm.Group, history fsm.Archive) (iter.Seq[[]byte], error) {
 	if group == fsm.Directory {
 		return e.old.State(group, history)
 	}
@@ -140,7 +144,7 @@ func (e *enlarged) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
 	if members, is := m.(*ledger.Shard); is {
 		members.Divide(group, e.to)
 		err = rows.copy(origin, func(key, value []byte) error { return members.KeepRow(key, value, history) })
-		return members.Snapshot(nil), err
+		return fsm.Whole(members.Snapshot(nil)), err
 	}
 	var lineage []*window.History
 	for _, source := range e.from.Lineage(origin) {
@@ -157,17 +161,19 @@ func (e *enlarged) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return part.Snapshot(), nil
+	return fsm.Whole(part.Snapshot()), nil
 }
 
 // registeredAtMs is a torrent.Registrations.
 func (e *enlarged) registeredAtMs(hash model.InfoHash) (int64, error) {
 	if e.directory == nil {
-		snapshot, err := e.old.State(fsm.Directory, nowhere{})
+		pieces, err := e.old.State(fsm.Directory, nowhere{})
 		if err != nil {
 			return 0, err
 		}
-		m, err := restoreMachine(e.from, fsm.Directory, snapshot, nowhere{})
+		e.states[fsm.Directory] = newSpool()
+		park(e.states[fsm.Directory], pieces)
+		m, err := loadParked(e.from, fsm.Directory, e.states[fsm.Directory], nowhere{})
 		if err != nil {
 			return 0, err
 		}
@@ -179,22 +185,30 @@ func (e *enlarged) registeredAtMs(hash model.InfoHash) (int64, error) {
 // load returns an old shard as a restore into its own layout would begin. Its history is then in scratch.
 func (e *enlarged) load(shard fsm.Group) (fsm.StateMachine, error) {
 	history, err := e.scratch.Group(shard)
-	if err == nil && history.Mark() == 0 {
-		err = e.old.History(shard, func(r io.Reader) error { return history.Import(r, history.Mark()) })
+	if err == nil && e.states[shard] == nil {
+		err = e.fetch(shard, history)
 	}
 	if err != nil {
 		return nil, err
 	}
-	history.Enter(e.old.Stamps()[shard].Index)
-	snapshot, err := e.old.State(shard, history)
-	if history.Commit(); err != nil {
-		return nil, err
-	}
-	m, err := restoreMachine(e.from, shard, snapshot, history)
+	m, err := loadParked(e.from, shard, e.states[shard], history)
 	if torrents, is := m.(*torrent.Shard); is {
 		e.windows[shard] = torrents.History()
 	}
 	return m, err
+}
+
+func (e *enlarged) fetch(shard fsm.Group, history *archive.Group) error {
+	if err := e.old.History(shard, func(r io.Reader) error { return history.Import(r, history.Mark()) }); err != nil {
+		return err
+	}
+	history.Enter(e.old.Stamps()[shard].Index)
+	pieces, err := e.old.State(shard, history)
+	if history.Commit(); err == nil {
+		e.states[shard] = newSpool()
+		park(e.states[shard], pieces)
+	}
+	return err
 }
 
 // rowCopier fills one new shard's archive.

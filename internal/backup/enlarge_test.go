@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -39,8 +40,8 @@ func (p played) MomentMs() int64 { return p.NowMs() }
 
 func (played) History(fsm.Group, func(io.Reader) error) error { return nil }
 
-func (p played) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
-	return p.Snapshot(group), p.archives[group].Scan(nil, []byte{0xff}, func(key, value []byte) bool {
+func (p played) State(group fsm.Group, history fsm.Archive) (iter.Seq[[]byte], error) {
+	return fsm.Whole(p.Snapshot(group)), p.archives[group].Scan(nil, []byte{0xff}, func(key, value []byte) bool {
 		history.Put(key, value)
 		return true
 	})
@@ -90,8 +91,7 @@ func restoredFacts(t *testing.T, source cluster.Source, l fsm.Layout) (facts []s
 		history, err := archives.Group(group)
 		must(t, err)
 		history.Enter(source.Stamps()[group].Index)
-		snapshot, err := source.State(group, history)
-		must(t, err)
+		snapshot := stateWith(t, source, group, history)
 		m.atMs = source.Stamps()[group].AtMs
 		m.of[group], err = restoreMachine(l, group, snapshot, history)
 		must(t, err)

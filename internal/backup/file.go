@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -143,34 +142,6 @@ func (f *File) read(name string, read func(io.Reader) error) error {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
-}
-
-// Snapshot returns the state of a group, as it was copied.
-func (f *File) Snapshot(group fsm.Group) ([]byte, error) { return f.readState(snapshotName(group)) }
-
-func (f *File) readState(name string) (snapshot []byte, err error) {
-	err = f.read(name, func(packed io.Reader) error {
-		snapshot, err = unpackState(packed, f.Version > 1)
-		return err
-	})
-	return snapshot, err
-}
-
-func unpackState(packed io.Reader, stamped bool) (snapshot []byte, _ error) {
-	err := disk.Unpack(packed, func(r io.Reader) (err error) {
-		snapshot, err = readState(r, stamped)
-		return err
-	})
-	return snapshot, err
-}
-
-func readState(r io.Reader, stamped bool) (snapshot []byte, _ error) {
-	if stamped {
-		if _, err := disk.ReadRecord(r, nil, stampBytesMax); err != nil { // the manifest has it too
-			return nil, err
-		}
-	}
-	return disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
 }
 
 // History implements cluster.Source.

@@ -222,7 +222,8 @@ func (f *followed) State(_ context.Context, _ uint64, group fsm.Group, w io.Writ
 	defer f.mu.Unlock()
 	f.work()
 	g := f.groups[group]
-	return g.last(), cluster.PackState(w, g.last(), g.machine.Snapshot(nil))
+	snapshot := g.machine.Snapshot(nil)
+	return g.last(), cluster.PackState(w, g.last(), bytes.NewReader(snapshot), len(snapshot))
 }
 
 func (f *followed) History(_ context.Context, _ uint64, group fsm.Group, after, through uint64, w io.Writer) error {

@@ -40,6 +40,7 @@ func Find(ctx context.Context, reader *continuous.Reader, moment Moment) (found 
 		if err != nil {
 			return found, err
 		}
+		search.directory = nil // so that it is freed
 		found.Before, limit, coveredMs = search.entry, search.limit, min(search.limit.UnixMs()-1, endMs)
 	}
 	bases, err := reader.BasesFor(coveredMs)
@@ -79,7 +80,7 @@ func (f *Found) replay(ctx context.Context, reader *continuous.Reader, bases []*
 		if bases = withoutFaults(bases[1:], faults); len(bases) == 0 && lacking == base {
 			return nil
 		}
-		// Only one Point is held at a time, since each has every shard in memory.
+		// Only one Point is held at a time, since each has every shard on disk.
 		if f.Faults = append(f.Faults, faults...); err == nil {
 			if err := f.Close(); err != nil {
 				return err
@@ -121,11 +122,11 @@ func (s *entrySearch) run(ctx context.Context, reader *continuous.Reader, bases 
 	// A base that cannot be read counts as too late, since an earlier one may serve.
 	var base *continuous.Base
 	sort.Search(len(bases), func(i int) bool {
-		m, last, fault := loadFromBase(ctx, reader, bases[i], fsm.Directory, new(fsm.MemoryArchive))
-		if err = cmp.Or(err, fault); fault != nil || m.(*directory.Directory).LogLength() >= s.wanted {
+		d, fault := loadDirectory(ctx, reader, bases[i])
+		if err = cmp.Or(err, fault); fault != nil || d.LogLength() >= s.wanted {
 			return true
 		}
-		base, s.directory, s.last = bases[i], m.(*directory.Directory), last
+		base, s.directory, s.last = bases[i], d, bases[i].Copy(fsm.Directory).Stamp()
 		return false
 	})
 	notFound := cmp.Or(err, reader.Lacks(fmt.Sprintf("the time of an entry %d in the audit log", s.wanted)))

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"iter"
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -58,20 +59,23 @@ type movingIn struct {
 	*move
 }
 
-// movingIn loads every group, so that a restore fails before it writes.
+// movingIn decodes every group, so that a restore fails before it writes.
 func (f *File) movingIn() (*movingIn, error) {
 	move := newMove(&f.Manifest)
-	note := func(group fsm.Group) error {
-		m, err := f.load(group)
+	if err := together(groupsAtOnce(0), shardsInOrder(f.Layout), func(shard fsm.Group) error {
+		m, _, err := f.check(shard)
 		if err != nil {
 			return err
 		}
-		return move.note(group, m)
-	}
-	if err := together(groupsAtOnce(), shardsInOrder(f.Layout), note); err != nil {
+		return move.note(shard, m)
+	}); err != nil {
 		return nil, err
 	}
-	return &movingIn{f, move}, note(fsm.Directory)
+	d, err := f.Load(fsm.Directory, nowhere{})
+	if err != nil {
+		return nil, err
+	}
+	return &movingIn{f, move}, move.note(fsm.Directory, d)
 }
 
 func mustSwitch(m fsm.StateMachine) bool { return !new(m.(policyHolder).Policy()).Has(model.LevelMax) }
@@ -95,24 +99,20 @@ func (m *Manifest) stamp(group fsm.Group) fsm.Stamp {
 }
 
 // State implements cluster.Source.
-func (b *movingIn) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
-	snapshot, err := b.Snapshot(group)
+func (b *movingIn) State(group fsm.Group, history fsm.Archive) (iter.Seq[[]byte], error) {
+	m, err := b.Load(group, history)
 	if err != nil {
 		return nil, err
 	}
-	return b.state(group, snapshot, history)
+	return b.state(group, m)
 }
 
-// state returns the snapshot with which the new cluster begins. history holds all that is restored of the group's.
-func (b *move) state(group fsm.Group, snapshot []byte, history fsm.Archive) ([]byte, error) {
-	m, err := restoreMachine(b.manifest.Layout, group, snapshot, history)
-	if err != nil {
-		return nil, err
-	}
+// state returns the snapshot with which the new cluster begins. The machine's archive holds all that is restored of its history.
+func (b *move) state(group fsm.Group, m fsm.StateMachine) (iter.Seq[[]byte], error) {
 	if err := b.prepare(group, m); err != nil {
 		return nil, err
 	}
-	return m.Snapshot(nil), nil
+	return fsm.LazySnapshot(m), nil
 }
 
 // prepare makes the restore's own entry.

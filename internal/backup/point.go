@@ -1,42 +1,44 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"runtime"
+	"iter"
 	"strings"
+	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/backup/continuous"
 	"github.com/lanternhold/lanternhold/internal/backup/cut"
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// unpackedPerPacked is about how much a snapshot expands. Room for that spares its buffer most copies.
-const unpackedPerPacked = 2
-
 // Point is a continuous backup at one moment, as the founders of a new cluster begin with it.
-// It holds every group's snapshot in memory, and the history since the base. The rest stays in the store.
+// It holds every group's snapshot on disk, and the history since the base. The rest stays in the store.
 type Point struct {
 	Manifest
 	// AuditEntries is the length of the audit log.
 	AuditEntries uint64
 
-	move   *move
-	ports  directory.PortsByNode
-	groups map[fsm.Group]*pointGroup
-	recent *archive.Store
-	read   func(continuous.Ref, func(io.Reader) error) error
+	move  *move
+	ports directory.PortsByNode
+	// mu guards groups during the replay.
+	mu      sync.Mutex
+	groups  map[fsm.Group]*pointGroup
+	recent  *archive.Store
+	release func()
+	read    func(continuous.Ref, func(io.Reader) error) error
 
 	// These are what checkHistory found.
 	summary *Summary
@@ -45,13 +47,12 @@ type Point struct {
 	lost    lostParts
 }
 
-// pointGroup has a machine until it is settled, and the last two fields from then on.
 type pointGroup struct {
-	*cut.Copy
-	stored    *continuous.GroupCopy
-	recent    *archive.Group
-	snapshot  []byte
-	inventory fsm.Inventory
+	stored *continuous.GroupCopy
+	recent *archive.Group
+	// state is as the log has left it, and owed is cut.Copy's.
+	state *disk.Spool
+	owed  [][]outbox.Batch
 }
 
 // replayFrom makes the Point just before a limit from one of its bases.
@@ -62,21 +63,11 @@ func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous
 		read:     func(ref continuous.Ref, read func(io.Reader) error) error { return reader.Read(ctx, ref, read) },
 	}
 	p.setEpoch(reader.Head.Epoch)
-	if p.recent, err = archive.Open(vfs.NewMem(), "recent", slog.New(slog.DiscardHandler), archive.Serving); err != nil {
+	p.move = newMove(&p.Manifest)
+	if p.recent, p.release, err = openScratch(); err != nil {
 		return nil, err
 	}
-	copies, err := p.load(ctx, reader, base)
-	if err == nil {
-		replay := cut.New(p.Layout, limit, copies)
-		replay.LoadChild = p.loadChild
-		err = replaySegments(ctx, reader, base, replay)
-		p.Layout, copies = replay.Layout(), replay.Copies()
-	}
-	if err == nil {
-		p.noteEnds(copies, min(limit, replica.StartOf(base.End.MomentMs+1)))
-		err = p.settle()
-	}
-	if err == nil {
+	if err = p.replay(ctx, reader, base, limit); err == nil {
 		err = p.checkHistory()
 	}
 	if err != nil {
@@ -85,50 +76,114 @@ func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous
 	return p, nil
 }
 
-func (p *Point) load(ctx context.Context, reader *continuous.Reader, base *continuous.Base) (copies []*cut.Copy, err error) {
-	for _, group := range groupsInOrder(p.Layout) {
-		g := &pointGroup{stored: base.Copy(group)}
-		if g.recent, err = p.recent.Group(group); err != nil {
-			return nil, err
+func (p *Point) replay(ctx context.Context, reader *continuous.Reader, base *continuous.Base, limit replica.CausalTime) error {
+	if err := together(groupsAtOnceMax, groupsInOrder(p.Layout), func(group fsm.Group) error {
+		g, err := p.addGroup(group, base.Copy(group))
+		if err != nil {
+			return err
 		}
-		g.Copy = &cut.Copy{Group: group, Archive: g.recent}
-		p.groups[group], copies = g, append(copies, g.Copy)
+		return fetchState(ctx, reader, base, group, g.state)
+	}); err != nil {
+		return err
 	}
-	// The directory is the largest, so it goes first.
-	return copies, together(runtime.GOMAXPROCS(0)+1, append([]fsm.Group{fsm.Directory}, shardsInOrder(p.Layout)...), func(group fsm.Group) (err error) {
-		g := p.groups[group]
-		g.Machine, g.Last, err = loadFromBase(ctx, reader, base, group, g.recent)
+	var copies []*cut.Copy
+	var largest int
+	for _, group := range groupsInOrder(p.Layout) {
+		if copies = append(copies, &cut.Copy{Group: group, Last: p.groups[group].stored.Stamp()}); group != fsm.Directory {
+			largest = max(largest, p.groups[group].state.Len())
+		}
+	}
+	replay := cut.New(p.Layout, limit, copies, pointStates{p, p.Layout, ctx.Err})
+	defer replay.Close()
+	if err := addSegments(ctx, reader, base, replay); err != nil {
+		return err
+	}
+	if err := replay.Finish(groupsAtOnce(largest)); err != nil {
+		return err
+	}
+	p.noteEnds(replay.Copies(), min(limit, replica.StartOf(base.End.MomentMs+1)))
+	return nil
+}
+
+func (p *Point) addGroup(group fsm.Group, stored *continuous.GroupCopy) (_ *pointGroup, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := &pointGroup{stored: stored, state: newSpool()}
+	g.recent, err = p.recent.Group(group)
+	p.groups[group] = g
+	return g, err
+}
+
+func (p *Point) group(group fsm.Group) *pointGroup {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.groups[group]
+}
+
+// pointStates implements cut.States.
+type pointStates struct {
+	*Point
+	base        fsm.Layout
+	interrupted func() error
+}
+
+func (p pointStates) Load(group fsm.Group) (fsm.StateMachine, cut.Archive, error) {
+	if err := p.interrupted(); err != nil {
+		return nil, nil, err
+	}
+	g := p.group(group)
+	m, err := loadParked(p.base, group, g.state, g.recent)
+	return m, g.recent, err
+}
+
+func (p pointStates) Park(group fsm.Group, m fsm.StateMachine) error {
+	park(p.group(group).state, fsm.LazySnapshot(m))
+	if d, is := m.(*directory.Directory); is {
+		p.ports, p.AuditEntries = d.PortSettings(), d.LogLength()
+	}
+	return p.move.note(group, m)
+}
+
+func (p pointStates) Begin(child fsm.Group, snapshot []byte) error {
+	p.Layout = p.Layout.Including(child) // splits come one at a time
+	g, err := p.addGroup(child, new(continuous.GroupCopy))
+	park(g.state, fsm.Whole(snapshot))
+	return err
+}
+
+func (pointStates) Spool() *disk.Spool { return newSpool() }
+
+// fetchState copies a group's snapshot from a base.
+func fetchState(ctx context.Context, reader *continuous.Reader, base *continuous.Base, group fsm.Group, state *disk.Spool) error {
+	stored := base.Copy(group)
+	switch {
+	case base.Level > model.LevelMax:
+		return fmt.Errorf("the backup has feature level %d, and this build has %d", base.Level, model.LevelMax)
+	case stored == nil:
+		return fmt.Errorf("base %d lacks %v", base.Number, group)
+	}
+	return reader.Read(ctx, stored.Snapshot, func(r io.Reader) error {
+		state.Reset()
+		bytes, err := openState(r, true)
+		if err == nil {
+			_, err = io.CopyN(state, r, int64(bytes))
+		}
 		return err
 	})
 }
 
-func (p *Point) loadChild(c *cut.Copy, snapshot []byte) (err error) {
-	g := &pointGroup{Copy: c, stored: new(continuous.GroupCopy)}
-	if g.recent, err = p.recent.Group(c.Group); err != nil {
-		return err
+// loadDirectory returns that of a base, without its history.
+func loadDirectory(ctx context.Context, reader *continuous.Reader, base *continuous.Base) (*directory.Directory, error) {
+	state := newSpool()
+	defer state.Reset()
+	if err := fetchState(ctx, reader, base, fsm.Directory, state); err != nil {
+		return nil, err
 	}
-	p.groups[c.Group], c.Archive = g, g.recent
-	c.Machine, err = restoreMachine(p.Layout.Including(c.Group), c.Group, snapshot, g.recent)
-	return err
-}
-
-func loadFromBase(ctx context.Context, reader *continuous.Reader, base *continuous.Base, group fsm.Group, history fsm.Archive) (fsm.StateMachine, fsm.Stamp, error) {
-	stored := base.Copy(group)
-	switch {
-	case base.Level > model.LevelMax:
-		return nil, fsm.Stamp{}, fmt.Errorf("the backup has feature level %d, and this build has %d", base.Level, model.LevelMax)
-	case stored == nil:
-		return nil, fsm.Stamp{}, fmt.Errorf("base %d lacks %v", base.Number, group)
+	m, err := loadParked(base.Layout, fsm.Directory, state, new(fsm.MemoryArchive))
+	if err != nil {
+		return nil, err
 	}
-	var snapshot []byte
-	if err := reader.Read(ctx, stored.Snapshot, func(r io.Reader) (err error) {
-		snapshot, err = readState(r, true)
-		return err
-	}); err != nil {
-		return nil, fsm.Stamp{}, err
-	}
-	m, err := restoreMachine(base.Layout, group, snapshot, history)
-	return m, stored.Stamp(), err
+	return m.(*directory.Directory), nil
 }
 
 // logError is a segment that cannot be read. No base before it gets past it.
@@ -136,7 +191,7 @@ type logError struct{ error }
 
 func (e logError) Unwrap() error { return e.error }
 
-func replaySegments(ctx context.Context, reader *continuous.Reader, base *continuous.Base, replay *cut.Replay) error {
+func addSegments(ctx context.Context, reader *continuous.Reader, base *continuous.Base, replay *cut.Replay) error {
 	var soundToMs int64
 	for segment, err := range reader.Segments(ctx, base.FirstSegment, base.End.Segment) {
 		switch {
@@ -156,7 +211,7 @@ func replaySegments(ctx context.Context, reader *continuous.Reader, base *contin
 			break
 		}
 	}
-	return replay.Finish()
+	return nil
 }
 
 // noteEnds records where the groups stand, and names those that may end before the limit.
@@ -164,7 +219,7 @@ func (p *Point) noteEnds(copies []*cut.Copy, limit replica.CausalTime) {
 	var short []string
 	since := limit
 	for _, c := range copies {
-		p.Shards[c.Group.String()] = Position{Index: c.Last.Index, AtMs: c.Last.AtMs}
+		p.Shards[c.Group.String()], p.groups[c.Group].owed = Position{Index: c.Last.Index, AtMs: c.Last.AtMs}, c.Owed
 		if c.WholeBefore < limit {
 			short, since = append(short, c.Group.String()), min(since, c.WholeBefore)
 		}
@@ -176,25 +231,14 @@ func (p *Point) noteEnds(copies []*cut.Copy, limit replica.CausalTime) {
 	}
 }
 
-// settle replaces each machine with its snapshot.
-func (p *Point) settle() error {
-	d := p.groups[fsm.Directory].Machine.(*directory.Directory)
-	p.ports, p.AuditEntries, p.move = d.PortSettings(), d.LogLength(), newMove(&p.Manifest)
-	settleGroup := func(group fsm.Group) error {
-		g := p.groups[group]
-		m := g.Machine
-		g.inventory = m.(fsm.Inventoried).Inventory()
-		g.snapshot, g.Copy = m.Snapshot(make([]byte, 0, unpackedPerPacked*g.stored.Snapshot.Bytes)), nil
-		return p.move.note(group, m)
+// Close frees the disk.
+func (p *Point) Close() error {
+	for _, g := range p.groups {
+		g.state.Reset()
 	}
-	if err := together(groupsAtOnce(), shardsInOrder(p.Layout), settleGroup); err != nil {
-		return err
-	}
-	return settleGroup(fsm.Directory)
+	p.release()
+	return nil
 }
-
-// Close releases the memory.
-func (p *Point) Close() error { return p.recent.Close() }
 
 // Policy returns the policy that was in force.
 func (p *Point) Policy() (model.Policy, error) { return p.move.policies[fsm.Directory], nil }
@@ -228,16 +272,25 @@ func (g *pointGroup) readRecent(read func(io.Reader) error) error {
 }
 
 // State implements cluster.Source.
-func (p *Point) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
-	return p.move.state(group, p.groups[group].snapshot, history)
+func (p *Point) State(group fsm.Group, history fsm.Archive) (iter.Seq[[]byte], error) {
+	g := p.groups[group]
+	m, err := loadParked(p.Layout, group, g.state, history)
+	if err != nil {
+		return nil, err
+	}
+	for i, batches := range g.owed {
+		m.(*torrent.Shard).Outbox().Requeue(fsm.NewGroup(fsm.KindMember, i), batches)
+	}
+	return p.move.state(group, m)
 }
 
 // checkHistory finds the lost parts, so that another base can be tried. Verify reports what it lacks.
 func (p *Point) checkHistory() (err error) {
 	noteWhole := func(group fsm.Group) { p.whole = append(p.whole, group) }
 	p.summary, err = p.verify(noteWhole, func(group fsm.Group) (groupContents, error) {
-		g := p.groups[group]
-		return groupContents{g.inventory, len(g.snapshot), p.stamp(group).Index}, nil
+		state, m := p.groups[group].state, emptyMachine(p.Layout, group, nowhere{})
+		inventory, err := checkSnapshot(m, stateDecoder(state.Reader(), state.Len()))
+		return groupContents{inventory, state.Len(), p.stamp(group).Index}, cmp.Or(err, checkSplit(p.Layout, group, m))
 	}, p.historyParts, &p.lost)
 	if errors.Is(err, ErrIncomplete) {
 		p.lacks, err = err, nil

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
@@ -30,9 +31,18 @@ func contentsOf(t *testing.T, history fsm.Archive) map[string]string {
 
 // stateOf returns the snapshot with which a restored group begins.
 func stateOf(t *testing.T, source cluster.Source, group fsm.Group) []byte {
-	snapshot, err := source.State(group, new(fsm.MemoryArchive))
+	return stateWith(t, source, group, new(fsm.MemoryArchive))
+}
+
+func stateWith(t *testing.T, source cluster.Source, group fsm.Group, history fsm.Archive) []byte {
+	pieces, err := source.State(group, history)
 	must(t, err)
-	return snapshot
+	return fsmtest.Join(nil, pieces)
+}
+
+func restoreMachine(l fsm.Layout, group fsm.Group, snapshot []byte, history fsm.Archive) (fsm.StateMachine, error) {
+	m := emptyMachine(l, group, history)
+	return m, m.Restore(snapshot)
 }
 
 // restoreExactly compares a Point with each group's whole log, applied from the start, and returns where the groups end.

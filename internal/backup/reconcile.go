@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/backup/cut"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -28,7 +29,6 @@ type route struct{ source, destination fsm.Group }
 
 // offered is what a torrent shard's copy knows of a route.
 type offered struct {
-	batches []outbox.Batch
 	// The batches in (dropped, last] can be offered again. Those up to committed are surely
 	// the ones that the old cluster delivered under these numbers.
 	dropped, committed, last uint64
@@ -42,6 +42,9 @@ type offered struct {
 	rowsTaken uint64
 	// overtaken is set if the member shard's snapshot has batches from after the end of this copy. They may be from a shard that was split off since.
 	overtaken bool
+	// lacking is set if the member shard's copy lacks confirmed batches. cost is what reconcile has said.
+	lacking bool
+	cost    string
 }
 
 // momentMs is how far apart the logs of nodes that ran to the end may stop. It is chosen.
@@ -57,26 +60,15 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		"It may hold announces and changes that were answered with an error. " +
 		"Its members, passkeys, torrents, tokens and settings are those of " + s.copies[fsm.Directory].endsAt() + "."}
 	routes, lacksDeliveries := map[route]*offered{}, map[fsm.Group]bool{}
-	for _, source := range s.layout.TorrentGroups() {
-		if err := s.replayTorrentShard(s.copies[source], routes); err != nil {
-			return nil, err
-		}
+	if err := s.replayShards(routes); err != nil {
+		return nil, err
 	}
 	for _, destination := range s.layout.MemberGroups() {
-		s.findOvertaken(s.copies[destination], routes)
-		if err := s.noteJudged(s.copies[destination], routes); err != nil {
-			return nil, fmt.Errorf("%v: %w", destination, err)
-		}
-		if err := s.replayMemberShard(s.copies[destination], routes); err != nil {
-			return nil, err
-		}
 		for _, source := range s.layout.TorrentGroups() {
 			r := route{source, destination}
-			if s.copies[destination].stateMachine.(*ledger.Shard).Cursor(source) < routes[r].confirmed {
-				lacksDeliveries[destination] = true
-			}
-			if sentence := s.reconcile(r, routes[r]); sentence != "" {
-				mayLack = append(mayLack, sentence)
+			lacksDeliveries[destination] = lacksDeliveries[destination] || routes[r].lacking
+			if routes[r].cost != "" {
+				mayLack = append(mayLack, routes[r].cost)
 			}
 			if behind := s.copies[source]; routes[r].skippedAtMs > behind.log.Last.AtMs+momentMs {
 				mayLack = append(mayLack, fmt.Sprintf("The copy of %v ends at %s, before that of %v. %s", source, behind.endsAt(), destination, routes[r].leftOut()))
@@ -88,12 +80,53 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		return nil, fmt.Errorf("%v: %w", fsm.Directory, err)
 	}
 	mayLack = slices.Concat(mayLack, s.lostDecisions(), lostBalances)
-	policyOf := func(shard fsm.Group) model.Policy { return s.copies[shard].stateMachine.(policyHolder).Policy() }
+	policyOf := func(shard fsm.Group) model.Policy { return s.copies[shard].policy }
 	if c := s.copies[fsm.Directory]; catchUp(c.stateMachine.(*directory.Directory), s.layout, policyOf, s.lastMs()) {
 		mayLack = append(mayLack, fmt.Sprintf("The copy of %v ends at %s, before changes that the shards had seen. It is given their policy and revoked machines. "+
 			"Repeat all other changes since then, such as bans, new passkeys, deleted tokens and multipliers.", c.group, c.endsAt()))
 	}
 	return append(mayLack, s.lateCopies(lacksDeliveries)...), nil
+}
+
+// replayShards has one torrent shard in memory at a time.
+func (s *salvage) replayShards(routes map[route]*offered) error {
+	sealed := map[fsm.Group]*cut.Sealed{}
+	for _, source := range s.layout.TorrentGroups() {
+		spool := newSpool()
+		defer spool.Reset()
+		sealed[source] = cut.NewSealed(s.layout, spool)
+		if err := s.copies[source].use(func(*torrent.Shard) error { return s.replayTorrentShard(s.copies[source], sealed[source], routes) }); err != nil {
+			return err
+		}
+	}
+	for _, destination := range s.layout.MemberGroups() {
+		c := s.copies[destination]
+		s.findOvertaken(c, routes)
+		if err := s.noteJudged(c, routes); err != nil {
+			return fmt.Errorf("%v: %w", destination, err)
+		}
+		if err := s.replayMemberShard(c, routes); err != nil {
+			return err
+		}
+		c.putAway()
+	}
+	for _, source := range s.layout.TorrentGroups() {
+		cursorOf := func(destination fsm.Group) uint64 {
+			return s.copies[destination].stateMachine.(*ledger.Shard).Cursor(source)
+		}
+		if err := s.copies[source].use(func(*torrent.Shard) error {
+			owed, err := sealed[source].After(cursorOf)
+			for i := 0; i < len(owed) && err == nil; i++ {
+				r := route{source, s.layout.MemberGroups()[i]}
+				routes[r].lacking = cursorOf(r.destination) < routes[r].confirmed
+				routes[r].cost = s.reconcile(r, routes[r], owed[i])
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // lateCopies names each copy that is far behind the newest. Only a torrent shard logs all the time. Another
@@ -228,14 +261,15 @@ func (s *salvage) noteJudged(destination *groupCopy, routes map[route]*offered) 
 			continue
 		}
 		findings := func(visit func(*evidence.Finding)) error { return members.EachFinding(destination.stored, visit) }
-		shard := c.stateMachine.(*torrent.Shard)
-		if err = shard.NoteJudged(findings); err == nil && len(lostUntilMs) > 0 {
-			err = shard.PresumeJudged(mayHave)
-		}
-		if err == nil {
-			known.rowsTaken, err = c.outbox().RowsTaken(destination.group, findings, mayHave, c.stored, c.recent)
-		}
-		if err != nil {
+		if err := c.use(func(shard *torrent.Shard) (err error) {
+			if err = shard.NoteJudged(findings); err == nil && len(lostUntilMs) > 0 {
+				err = shard.PresumeJudged(mayHave)
+			}
+			if err == nil {
+				known.rowsTaken, err = c.outbox().RowsTaken(destination.group, findings, mayHave, c.stored, c.recent)
+			}
+			return err
+		}); err != nil {
 			return err
 		}
 	}
@@ -252,7 +286,7 @@ func (s *salvage) lastMs() (lastMs int64) {
 
 func (c *groupCopy) outbox() *outbox.Outbox { return c.stateMachine.(*torrent.Shard).Outbox() }
 
-func (s *salvage) replayTorrentShard(c *groupCopy, routes map[route]*offered) error {
+func (s *salvage) replayTorrentShard(c *groupCopy, sealed *cut.Sealed, routes map[route]*offered) error {
 	destinations := s.layout.MemberGroups()
 	for _, destination := range destinations {
 		dropped, err := c.outbox().Dropped(destination, c.stored)
@@ -261,10 +295,17 @@ func (s *salvage) replayTorrentShard(c *groupCopy, routes map[route]*offered) er
 		}
 		routes[route{c.group, destination}] = &offered{dropped: dropped, ahead: map[fsm.Group]uint64{}}
 	}
+	known := make([]*offered, len(destinations))
+	for i, destination := range destinations {
+		known[i] = routes[route{c.group, destination}]
+	}
 	applied := c.log.Snapshot.Index
 	observe := func() {
-		for _, destination := range destinations {
-			routes[route{c.group, destination}].observe(c.outbox(), destination, applied <= c.log.Committed)
+		sealed.Note(c.outbox())
+		for i, destination := range destinations {
+			if known[i].last, known[i].confirmed = sealed.Last(destination), c.outbox().Confirmed(destination); applied <= c.log.Committed {
+				known[i].committed = known[i].last
+			}
 		}
 	}
 	defer observe()
@@ -275,23 +316,8 @@ func (s *salvage) replayTorrentShard(c *groupCopy, routes map[route]*offered) er
 	})
 }
 
-func (o *offered) observe(box *outbox.Outbox, destination fsm.Group, committed bool) {
-	sealed, last := box.Sealed(destination)
-	for _, batch := range sealed {
-		if batch.Seq > o.last {
-			o.batches = append(o.batches, batch)
-		}
-	}
-	if o.last, o.confirmed = last, last; len(sealed) > 0 {
-		o.confirmed = sealed[0].Seq - 1
-	}
-	if committed {
-		o.committed = last
-	}
-}
-
 // reconcile makes an outbox go on where its destination's cursor is, and says what that costs.
-func (s *salvage) reconcile(r route, o *offered) (cost string) {
+func (s *salvage) reconcile(r route, o *offered, owed []outbox.Batch) (cost string) {
 	source, destination := s.copies[r.source], s.copies[r.destination]
 	members := destination.stateMachine.(*ledger.Shard)
 	cursor := members.Cursor(r.source)
@@ -306,7 +332,7 @@ func (s *salvage) reconcile(r route, o *offered) (cost string) {
 		return fmt.Sprintf("The copy of %v ends at %s, before that of %v. On those torrents, those members lose what they did before their next announce. %s",
 			r.source, source.endsAt(), r.destination, windows)
 	}
-	source.outbox().Requeue(r.destination, slices.DeleteFunc(o.batches, func(b outbox.Batch) bool { return b.Seq <= cursor }))
+	source.outbox().Requeue(r.destination, owed)
 	if cursor >= o.dropped {
 		return ""
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -31,9 +30,6 @@ type Summary struct {
 	Lacks []string `json:"lacks,omitempty"`
 }
 
-// groupsAtOnceMax bounds the memory of a check, which loads each member shard whole, and every group of a continuous backup.
-const groupsAtOnceMax = 4
-
 type byteCount int64
 
 func (n *byteCount) Write(p []byte) (int, error) {
@@ -50,7 +46,10 @@ var ErrIncomplete = errors.New("the backup is incomplete")
 //
 // With ErrIncomplete, the Summary is valid and says what is missing, and Restore then leaves that out.
 func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
-	return f.verify(checked, func(group fsm.Group) (groupContents, error) { return f.checkState(group, snapshotName(group)) }, f.historyParts, &f.lost)
+	return f.verify(checked, func(group fsm.Group) (groupContents, error) {
+		_, contents, err := f.check(group)
+		return contents, err
+	}, f.historyParts, &f.lost)
 }
 
 // groupContents is what a group's state says of its history.
@@ -65,7 +64,7 @@ func (m *Manifest) verify(
 ) (*Summary, error) {
 	summary := &Summary{Cluster: m.Cluster, TakenAt: m.TakenAt, Layout: m.Layout, MayLack: m.MayLack}
 	var summing sync.Mutex
-	err := together(groupsAtOnce(), groupsInOrder(m.Layout), func(group fsm.Group) error {
+	err := together(groupsAtOnce(0), groupsInOrder(m.Layout), func(group fsm.Group) error {
 		contents, err := load(group)
 		if err != nil {
 			return err
@@ -94,24 +93,11 @@ func (m *Manifest) verify(
 	return summary, err
 }
 
-func groupsAtOnce() int { return min(groupsAtOnceMax, runtime.GOMAXPROCS(0)) }
-
-// load returns a group's machine without its history.
-func (f *File) load(group fsm.Group) (fsm.StateMachine, error) {
-	snapshot, err := f.Snapshot(group)
-	if err != nil {
-		return nil, err
-	}
-	return restoreMachine(f.Layout, group, snapshot, new(fsm.MemoryArchive))
-}
-
-func restoreMachine(layout fsm.Layout, group fsm.Group, snapshot []byte, history fsm.Archive) (fsm.StateMachine, error) {
+// loadParked returns the machine of a snapshot on disk.
+func loadParked(layout fsm.Layout, group fsm.Group, state *disk.Spool, history fsm.Archive) (fsm.StateMachine, error) {
 	m := emptyMachine(layout, group, history)
-	if err := m.Restore(snapshot); err != nil {
+	if err := unpark(m, state); err != nil {
 		return nil, fmt.Errorf("%s: %w", snapshotName(group), err)
-	}
-	if err := checkSplit(layout, group, m); err != nil {
-		return nil, err
 	}
 	return m, nil
 }
@@ -130,7 +116,7 @@ func checkSplit(layout fsm.Layout, group fsm.Group, m fsm.StateMachine) error {
 
 // Policy returns the policy that was in force.
 func (f *File) Policy() (model.Policy, error) {
-	m, err := f.load(fsm.Directory)
+	m, err := f.Load(fsm.Directory, nowhere{})
 	if err != nil {
 		return model.Policy{}, err
 	}
@@ -139,7 +125,7 @@ func (f *File) Policy() (model.Policy, error) {
 
 // PortSettings returns those of the cluster's nodes.
 func (f *File) PortSettings() (directory.PortsByNode, error) {
-	m, err := f.load(fsm.Directory)
+	m, err := f.Load(fsm.Directory, nowhere{})
 	if err != nil {
 		return nil, err
 	}

@@ -1,18 +1,14 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
@@ -22,6 +18,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // ErrLostHistory marks a failure of Salvage that allowGaps passes over.
@@ -31,13 +28,14 @@ var ErrLostHistory = datadir.ErrLostHistory
 // in them. Each group is its best copy's snapshot and whole log. Entries that are not known
 // to be committed are applied too, since they may have been acknowledged.
 // With allowGaps it takes history that is missing or damaged from another directory, or else leaves it out and says so.
-func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, dataDirs []string, allowGaps bool, w io.Writer) (err error) {
-	recent, err := openRecent()
+func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, dataDirs []string, allowGaps bool, w io.Writer) error {
+	recent, release, err := openScratch()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, recent.Close()) }()
+	defer release()
 	s := salvage{layout: config.Layout, copies: map[fsm.Group]*groupCopy{}}
+	defer s.close()
 	level := model.Level1
 	factory := pipeline.StateMachines(config.Layout, founding)
 	for _, config.DataDir = range dataDirs {
@@ -74,8 +72,11 @@ func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, 
 		if err = c.load(factory, recent); err == nil {
 			err = c.mendHistory(s.survivors, factory, scratch)
 		}
-		if err != nil {
+		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return fmt.Errorf("%v: %w", group, err)
+		}
+		if group.Kind() == fsm.KindTorrent {
+			c.park(factory)
 		}
 	}
 	out := newWriter(w, config.Identity.Cluster(), s.layout, time.UnixMilli(s.lastMs()))
@@ -95,7 +96,7 @@ func openSurvivor(ctx context.Context, options datadir.Options, allowGaps bool) 
 		survivor, err = datadir.OpenSurvivor(options)
 		return survivor, func() { _ = survivor.Close() }, err
 	}
-	scratch, err := os.MkdirTemp("", "lanternhold-salvage-")
+	scratch, err := os.MkdirTemp(scratchDir(), "lanternhold-salvage-")
 	if err != nil {
 		return nil, nil, err
 	}
@@ -105,16 +106,12 @@ func openSurvivor(ctx context.Context, options datadir.Options, allowGaps bool) 
 	return survivor, func() { _, _ = survivor.Close(), os.RemoveAll(scratch) }, nil
 }
 
-func openScratch() (_ *archive.Store, release func(), _ error) {
-	folder, err := os.MkdirTemp("", "lanternhold-salvage-")
-	if err != nil {
-		return nil, nil, err
+func (s *salvage) close() {
+	for _, c := range s.copies {
+		if c.parked != nil {
+			c.parked.Reset()
+		}
 	}
-	store, err := archive.Open(vfs.Default, folder, slog.New(slog.DiscardHandler), archive.Serving)
-	if err != nil {
-		return nil, nil, errors.Join(err, os.RemoveAll(folder))
-	}
-	return store, func() { _, _ = store.Close(), os.RemoveAll(folder) }, nil
 }
 
 func (s *salvage) lostHistory() (sentences []string) {
@@ -153,19 +150,20 @@ type salvage struct {
 func (s *salvage) consider(survivor *datadir.Survivor, factory fsm.Factory) error {
 	s.survivors = append(s.survivors, survivor)
 	var endMs int64
-	for group, saved := range survivor.Boot.Saved {
-		log, err := saved.Kept()
+	for group := range survivor.Boot.Saved {
+		log, err := survivor.Kept(group)
 		if err != nil {
 			return fmt.Errorf("%v: %w", group, err)
 		}
 		if log == nil {
 			continue
 		}
+		log.Entries = nil // they are read again when their turn comes
 		if endMs = max(endMs, log.Last.AtMs); log.Gap != nil {
 			s.broken = append(s.broken, &groupCopy{group: group, log: log})
 		}
 		if best := s.copies[group]; best == nil || best.log.Before(log) {
-			s.copies[group] = &groupCopy{group: group, survivor: survivor, log: log}
+			s.copies[group] = &groupCopy{group: group, survivor: survivor, log: log, logOn: survivor}
 		}
 	}
 	for _, c := range s.copies {
@@ -182,14 +180,22 @@ func (s *salvage) consider(survivor *datadir.Survivor, factory fsm.Factory) erro
 }
 
 // groupCopy is one group as a surviving disk has it. Its history is the disk's up to the
-// snapshot, and after that what applying the log writes to an archive in memory.
+// snapshot, and after that what applying the log writes to a scratch archive.
 type groupCopy struct {
-	group          fsm.Group
-	survivor       *datadir.Survivor
-	diskEndMs      int64  // when the survivor's newest log ends
-	unsaved        []byte // the first snapshot of a child that no survivor has
-	log            *replica.Kept
-	stateMachine   fsm.StateMachine
+	group     fsm.Group
+	survivor  *datadir.Survivor
+	diskEndMs int64  // when the survivor's newest log ends
+	unsaved   []byte // the first snapshot of a child that no survivor has
+	log       *replica.Kept
+	// logOn, unless nil, has the entries that log is then without.
+	logOn *datadir.Survivor
+	// A copy that is parked has a stateMachine only within use, and empty makes a new one. policy and lastSplit are the parked state's.
+	stateMachine fsm.StateMachine
+	parked       *disk.Spool
+	empty        func() fsm.StateMachine
+	policy       model.Policy
+	lastSplit    int
+
 	stored, recent *archive.Group
 	// lacks says why stored is not whole, if it is not.
 	lacks error
@@ -216,9 +222,50 @@ func (c *groupCopy) restore(m fsm.StateMachine) (err error) {
 	return m.Restore(snapshot)
 }
 
+// park moves the state to the disk.
+func (c *groupCopy) park(factory fsm.Factory) {
+	c.parked, c.unsaved, c.empty = newSpool(), nil, func() fsm.StateMachine { return factory(c.group, c.recent) }
+	c.putAway()
+}
+
+func (c *groupCopy) putAway() {
+	c.policy, c.lastSplit = c.stateMachine.(policyHolder).Policy(), fsm.LastSplit(c.stateMachine)
+	if c.parked != nil {
+		park(c.parked, fsm.LazySnapshot(c.stateMachine))
+		c.stateMachine = nil
+	}
+}
+
+// use has a torrent shard in memory for some work.
+func (c *groupCopy) use(work func(*torrent.Shard) error) error {
+	if c.parked != nil {
+		c.stateMachine = c.empty()
+		if err := unpark(c.stateMachine, c.parked); err != nil {
+			return fmt.Errorf("%v: %w", c.group, err)
+		}
+	}
+	defer c.putAway()
+	return work(c.stateMachine.(*torrent.Shard))
+}
+
+func (c *groupCopy) entries() ([]replica.KeptEntry, error) {
+	if c.logOn == nil {
+		return c.log.Entries, nil
+	}
+	log, err := c.logOn.Kept(c.group)
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", c.group, err)
+	}
+	return log.Entries, nil
+}
+
 // apply runs the commands of the log that admit accepts.
 func (c *groupCopy) apply(admit func(at fsm.Stamp, command []byte) bool) error {
-	for _, entry := range c.log.Entries {
+	entries, err := c.entries()
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
 		c.recent.Enter(entry.Index)
 		for _, command := range entry.Commands {
 			if admit(entry.Stamp, command) && fsm.Unsupported(c.stateMachine.Apply(entry.Stamp, command, false)) {
@@ -232,8 +279,15 @@ func (c *groupCopy) apply(admit func(at fsm.Stamp, command []byte) bool) error {
 
 func (c *groupCopy) write(out *writer) error {
 	out.notePosition(c.group, c.log.Last)
-	var packed bytes.Buffer
-	if err := cmp.Or(cluster.PackState(&packed, c.log.Last, c.stateMachine.Snapshot(nil)), out.writeSnapshot(c.group, &packed)); err != nil {
+	state := c.parked
+	if state == nil {
+		state = newSpool()
+		defer state.Reset()
+		park(state, fsm.LazySnapshot(c.stateMachine))
+	}
+	if err := out.writeEntry(snapshotName(c.group), func(entry io.Writer) error {
+		return cluster.PackState(entry, c.log.Last, state.Reader(), state.Len())
+	}); err != nil {
 		return err
 	}
 	return out.writeEntry(historyName(c.group), func(entry io.Writer) error { return disk.Pack(entry, c.export) })

@@ -1,12 +1,8 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
@@ -28,18 +24,18 @@ func (c *groupCopy) mendHistory(survivors []*datadir.Survivor, factory fsm.Facto
 	return nil
 }
 
-func (c *groupCopy) mendFrom(survivor *datadir.Survivor, factory fsm.Factory, scratch *archive.Store) (err error) {
-	lost, saved := c.survivor.LostThrough(c.group), survivor.Boot.Saved[c.group]
-	if survivor == c.survivor || saved == nil || lost == 0 {
+func (c *groupCopy) mendFrom(survivor *datadir.Survivor, factory fsm.Factory, scratch *archive.Store) error {
+	lost := c.survivor.LostThrough(c.group)
+	if survivor == c.survivor || lost == 0 {
 		return nil
 	}
-	recent, err := openRecent()
+	recent, release, err := openScratch()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, recent.Close()) }()
+	defer release()
 	donor := groupCopy{group: c.group, survivor: survivor}
-	if donor.log, err = saved.Kept(); err != nil || donor.log == nil {
+	if donor.log, err = survivor.Kept(c.group); err != nil || donor.log == nil {
 		return err
 	}
 	if unreadable := donor.load(factory, recent); unreadable != nil || donor.lacksHistory() {
@@ -69,11 +65,6 @@ func (c *groupCopy) mendFrom(survivor *datadir.Survivor, factory fsm.Factory, sc
 	}
 	c.stored, c.lacks = whole, nil
 	return nil
-}
-
-// openRecent returns an archive in memory, for what applying logs writes.
-func openRecent() (*archive.Store, error) {
-	return archive.Open(vfs.NewMem(), "recent", slog.New(slog.DiscardHandler), archive.Serving)
 }
 
 func importFrom(history *archive.Group, export func(io.Writer) error) error {

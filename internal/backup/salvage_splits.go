@@ -38,9 +38,7 @@ func (s *salvage) recoverChildren(parent *groupCopy, factory fsm.Factory) error 
 func (s *salvage) remake(c *groupCopy, factory fsm.Factory) (err error) {
 	parent := &groupCopy{survivor: c.survivor}
 	parent.group, _ = s.layout.Sides(s.layout.SplitOf(c.group))
-	if saved := c.survivor.Boot.Saved[parent.group]; saved != nil {
-		parent.log, err = saved.Kept()
-	}
+	parent.log, err = c.survivor.Kept(parent.group)
 	if err == nil && parent.log != nil {
 		err = s.redoSplits(parent, factory, func(child fsm.Group, _ int64, snapshot []byte) {
 			if child == c.group {
@@ -56,14 +54,15 @@ func (s *salvage) remake(c *groupCopy, factory fsm.Factory) (err error) {
 
 // redoSplits applies a log that has a split to a machine of its own.
 func (s *salvage) redoSplits(parent *groupCopy, factory fsm.Factory, made func(child fsm.Group, atMs int64, snapshot []byte)) error {
-	if !slices.ContainsFunc(parent.log.Entries, func(e replica.KeptEntry) bool { return slices.ContainsFunc(e.Commands, fsm.IsSplit) }) {
-		return nil
+	entries, err := parent.entries()
+	if !slices.ContainsFunc(entries, func(e replica.KeptEntry) bool { return slices.ContainsFunc(e.Commands, fsm.IsSplit) }) {
+		return err
 	}
-	m := factory(parent.group, new(fsm.MemoryArchive))
+	m := factory(parent.group, nowhere{})
 	if err := parent.restore(m); err != nil {
 		return err
 	}
-	for _, entry := range parent.log.Entries {
+	for _, entry := range entries {
 		for _, command := range entry.Commands {
 			if snapshot, err := fsm.OpenReply(m.Apply(entry.Stamp, command, fsm.IsSplit(command))); err == nil && fsm.IsSplit(command) {
 				_, child := s.layout.Sides(fsm.LastSplit(m))
@@ -74,11 +73,11 @@ func (s *salvage) redoSplits(parent *groupCopy, factory fsm.Factory, made func(c
 	return nil
 }
 
-// checkSplits refuses a parent that still has its child's torrents, which would count them twice.
+// checkSplits follows the replay. It refuses a parent that still has its child's torrents, which would count them twice.
 func (s *salvage) checkSplits() error {
 	for split := 1; split <= s.layout.Splits+1; split++ {
 		parent, child := s.layout.Sides(split)
-		switch made := fsm.LastSplit(s.copies[parent].stateMachine) >= split; {
+		switch made := s.copies[parent].lastSplit >= split; {
 		case !made && split <= s.layout.Splits:
 			return fmt.Errorf("the copy of %v ends before %v was split off it; add the data directory of another node that held it", parent, child)
 		case made && split > s.layout.Splits:

@@ -59,7 +59,9 @@ func (s *splitting) salvagedFrom(torrentsEnd, snapshot, end instant) *File {
 		if salvaged.copies[group] = s.copyBetween(group, instant{}, torrentsEnd); group.Kind() != fsm.KindTorrent {
 			salvaged.copies[group] = s.copyBetween(group, snapshot, end)
 		}
-		must(s.t, salvaged.copies[group].load(newMachine, archives))
+		if must(s.t, salvaged.copies[group].load(newMachine, archives)); group.Kind() == fsm.KindTorrent {
+			salvaged.copies[group].park(newMachine)
+		}
 	}
 	return aged{s}.file(func(w io.Writer) error {
 		out := newWriter(w, 0, salvaged.layout, time.UnixMilli(s.nowMs))

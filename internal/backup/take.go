@@ -293,7 +293,10 @@ func (t *taker) endHold(ctx context.Context, shard fsm.Group, packed *disk.Spool
 	// The hold has lapsed, or a change of leader has had the release applied twice. The snapshot tells which.
 	m := emptyMachine(t.manifest.Layout, shard, nowhere{})
 	err := disk.Unpack(packed.Reader(), func(r io.Reader) error {
-		_, _, err := checkSnapshot(m, r, true)
+		bytes, err := openState(r, true)
+		if err == nil {
+			_, err = checkSnapshot(m, stateDecoder(r, bytes))
+		}
 		return err
 	})
 	if err == nil && !m.(*torrent.Shard).HeldBy(t.manifest.Lease) {

@@ -40,14 +40,10 @@ func (n *Node) State(group fsm.Group, w io.Writer) (last fsm.Stamp, err error) {
 // Spool returns one on this node's disk.
 func (n *Node) Spool() *disk.Spool { return &disk.Spool{Dir: n.config.DataDir} }
 
-// PackState writes what State does.
-func PackState(w io.Writer, last fsm.Stamp, snapshot []byte) error {
-	return packState(w, last, func(w io.Writer) error { return disk.WriteRecord(w, snapshot) })
-}
-
-func packState(w io.Writer, last fsm.Stamp, writeSnapshot func(io.Writer) error) error {
+// PackState writes what State does, given a snapshot of so many bytes.
+func PackState(w io.Writer, last fsm.Stamp, snapshot io.Reader, bytes int) error {
 	return disk.PackLightly(w, func(w io.Writer) error {
-		return errors.Join(disk.WriteRecord(w, codec.Encode((*stampValue)(&last))), writeSnapshot(w))
+		return errors.Join(disk.WriteRecord(w, codec.Encode((*stampValue)(&last))), disk.CopyRecord(w, snapshot, bytes))
 	})
 }
 
@@ -215,7 +211,7 @@ func (e *engine) writeState(group fsm.Group, w io.Writer, atCut func()) (last fs
 	} else if err != nil {
 		return last, err
 	}
-	return last, packState(w, last, func(w io.Writer) error { return disk.CopyRecord(w, snapshot.Reader(), snapshot.Len()) })
+	return last, PackState(w, last, snapshot.Reader(), snapshot.Len())
 }
 
 // capture waits for its turn, and then encodes this node's replica.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -25,7 +26,8 @@ type Source interface {
 	// History calls read for each export that the history is made of, oldest first.
 	History(group fsm.Group, read func(io.Reader) error) error
 	// State is given the archive that holds that History, and may add to it under the group's stamp.
-	State(group fsm.Group, history fsm.Archive) (snapshot []byte, _ error)
+	// It returns the pieces of the snapshot, which serve once.
+	State(group fsm.Group, history fsm.Archive) (iter.Seq[[]byte], error)
 }
 
 // Found writes the data directory of one founder of a new cluster. It is called
@@ -59,24 +61,28 @@ func Restore(config Config, source Source) (err error) {
 		if err := errors.Join(store.RaiseLevel(level), removedDir(config.RemovedDir).clear()); err != nil {
 			return err
 		}
-		if source != nil {
-			if err := store.NoteOrigin(store.Origin, map[uint64]uint32{uint64(self.ID): rand.Uint32() | 1}); err != nil {
-				return err
-			}
+		if source == nil {
+			return store.Found(foundings)
 		}
+		if err := store.NoteOrigin(store.Origin, map[uint64]uint32{uint64(self.ID): rand.Uint32() | 1}); err != nil {
+			return err
+		}
+		var records []replica.Record
 		for i := range foundings {
 			if err := restoreGroup(store, &foundings[i], source); err != nil {
 				return fmt.Errorf("%v: %w", foundings[i].Record.Group, err)
 			}
+			records = append(records, foundings[i].Record)
 		}
-		return store.Found(foundings)
+		return store.Append(records)
 	})
 }
 
+// restoreGroup saves the snapshot at once, so that only one group is in memory.
 func restoreGroup(store *datadir.Store, founding *replica.Founding, source Source) error {
 	group := founding.Record.Group
-	if source == nil || group == fsm.Roster {
-		return nil
+	if group == fsm.Roster {
+		return store.SaveSnapshot(group, founding.Index, fsm.Whole(founding.Snapshot))
 	}
 	history, err := store.Archive.Group(group)
 	if err != nil {
@@ -86,9 +92,11 @@ func restoreGroup(store *datadir.Store, founding *replica.Founding, source Sourc
 		return err
 	}
 	history.Enter(founding.Index)
-	founding.Snapshot, err = source.State(group, history)
-	history.Commit()
-	return err
+	pieces, err := source.State(group, history)
+	if history.Commit(); err != nil {
+		return err
+	}
+	return store.SaveSnapshot(group, founding.Index, pieces)
 }
 
 // restoreRevision rises whenever a release makes another state of the same backup, so

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"iter"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -244,9 +245,11 @@ func greetsRemovedNode(t *testing.T, lost string) bool {
 // emptyBackup is the Source of a cluster that holds nothing.
 type emptyBackup struct{}
 
-func (emptyBackup) Stamps() map[fsm.Group]fsm.Stamp              { return map[fsm.Group]fsm.Stamp{} }
-func (emptyBackup) MomentMs() int64                              { return 0 }
-func (emptyBackup) State(fsm.Group, fsm.Archive) ([]byte, error) { return nil, nil }
+func (emptyBackup) Stamps() map[fsm.Group]fsm.Stamp { return map[fsm.Group]fsm.Stamp{} }
+func (emptyBackup) MomentMs() int64                 { return 0 }
+func (emptyBackup) State(fsm.Group, fsm.Archive) (iter.Seq[[]byte], error) {
+	return fsm.Whole(nil), nil
+}
 func (emptyBackup) History(fsm.Group, func(io.Reader) error) error {
 	return nil
 }

@@ -83,11 +83,9 @@ func (s *site) copyOfMemberShard() (shard *ledger.Shard, atMs int64) {
 	file, err := backup.Open(s.t.Context(), path)
 	must(s.t, err)
 	defer file.Close()
-	snapshot, err := file.Snapshot(group)
+	m, err := file.Load(group, new(fsm.MemoryArchive))
 	must(s.t, err)
-	shard = ledger.New(group, file.Layout, quick.Policy(), new(fsm.MemoryArchive))
-	must(s.t, shard.Restore(snapshot))
-	return shard, file.TakenAt.UnixMilli()
+	return m.(*ledger.Shard), file.TakenAt.UnixMilli()
 }
 
 // tripleInTrials has a member claim three times each of 30 requests that witnesses dialled.

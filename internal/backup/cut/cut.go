@@ -6,21 +6,24 @@
 //
 // A group that had no leader at the end of the backup may lack entries from before the moment. The others are not cut back
 // to it, since that could lose hours of them. Only a ledger that took a batch from those entries stops there, so that no byte counts twice.
+//
+// The logs are first sorted by group, on disk. Then a few groups at a time are loaded and replayed: the torrent
+// shards, the member shards and the directory. So the memory does not grow with the number of shards, or with the logs.
 package cut
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
-
-// batchBytes of entries are gathered before the groups apply them, each on its own core.
-const batchBytes = 32 << 20
 
 // Archive is told which entry a machine's writes belong to.
 type Archive interface {
@@ -28,44 +31,73 @@ type Archive interface {
 	Commit() (mark uint64)
 }
 
+// States keeps the groups' states while they are not being replayed. Calls for different groups may overlap.
+type States interface {
+	// Load returns a group as it was last parked, or else as it begins.
+	Load(group fsm.Group) (fsm.StateMachine, Archive, error)
+	// Park takes it back. The directory is parked once, after all shards.
+	Park(group fsm.Group, m fsm.StateMachine) error
+	// Begin takes the first state of a shard that a split has made.
+	Begin(child fsm.Group, snapshot []byte) error
+	// Spool returns an empty one.
+	Spool() *disk.Spool
+}
+
 // Copy is one group on its way from a snapshot to the cut.
 type Copy struct {
-	Group   fsm.Group
-	Machine fsm.StateMachine
-	Archive Archive
-	// Last is the stamp of the last entry that Machine has.
+	Group fsm.Group
+	// Last is the stamp of the last entry that its state has.
 	Last fsm.Stamp
 	// WholeBefore is the time before which it is known to lack no entry.
 	WholeBefore replica.CausalTime
+	// Owed has, after Finish, what a torrent shard's outbox must be given for each member shard, by Requeue.
+	Owed [][]outbox.Batch
 
-	waiting  []replica.Entry
-	routes   []route // of a torrent shard
-	offshoot *offshoot
+	log log
+	// sealed is nil until a torrent shard has been loaded.
+	sealed *Sealed
+	// cursors are a member shard's, by the index of the source.
+	cursors []uint64
 }
 
 // Replay takes the logs round by round, and applies the entries before a limit.
 type Replay struct {
-	// LoadChild sets the Machine and the Archive of a shard that a split has made.
-	LoadChild func(c *Copy, snapshot []byte) error
+	states States
+	limit  replica.CausalTime
+	spools []*disk.Spool
 
+	// mu guards the rest while torrent shards are replayed.
+	mu      sync.Mutex
 	layout  fsm.Layout
-	limit   replica.CausalTime
 	copies  []*Copy
 	byGroup map[fsm.Group]*Copy
-
-	addedBytes int
 }
 
 // New begins at the snapshots of every group but the roster. The limit must lie past a round
 // that was asked for after all of them were taken, and that confirmed every group.
-func New(layout fsm.Layout, limit replica.CausalTime, copies []*Copy) *Replay {
-	r := &Replay{layout: layout, limit: limit, copies: copies, byGroup: map[fsm.Group]*Copy{}}
+func New(layout fsm.Layout, limit replica.CausalTime, copies []*Copy, states States) *Replay {
+	r := &Replay{layout: layout, limit: limit, states: states, byGroup: map[fsm.Group]*Copy{}}
 	for _, c := range copies {
-		if r.byGroup[c.Group] = c; c.Group.Kind() == fsm.KindTorrent {
-			c.watchOutbox(layout)
-		}
+		r.include(c)
 	}
 	return r
+}
+
+func (r *Replay) include(c *Copy) {
+	c.log = log{spool: r.newSpool(), last: c.Last.Index}
+	r.copies, r.byGroup[c.Group] = append(r.copies, c), c
+}
+
+func (r *Replay) newSpool() *disk.Spool {
+	r.spools = append(r.spools, r.states.Spool())
+	return r.spools[len(r.spools)-1]
+}
+
+// Close frees the logs.
+func (r *Replay) Close() {
+	for _, spool := range r.spools {
+		spool.Reset()
+	}
 }
 
 // Add takes the round that closed a moment. It reports whether the logs are now whole up to the limit.
@@ -79,10 +111,7 @@ func (r *Replay) Add(closedMs int64, excerpts []replica.Excerpt) (done bool, err
 			return false, err
 		}
 	}
-	if r.addedBytes >= batchBytes {
-		err = r.advance()
-	}
-	return r.wholeBefore() >= r.limit, err
+	return r.wholeBefore() >= r.limit, nil
 }
 
 func (r *Replay) wholeBefore() replica.CausalTime {
@@ -98,98 +127,95 @@ func (r *Replay) queue(closedMs int64, x *replica.Excerpt) error {
 	if c == nil {
 		return fmt.Errorf("there is a log of %v, and no snapshot", x.Group)
 	}
+	var taken []replica.Entry
 	for _, entry := range x.Entries {
-		switch next := c.Last.Index + uint64(len(c.waiting)) + 1; {
+		switch next := c.log.last + uint64(len(taken)) + 1; {
 		case entry.Index < next:
 		case entry.Causal >= r.limit && (entry.Index == next || c.WholeBefore >= r.limit):
 			c.WholeBefore = r.limit
 		case entry.Index > next:
 			return fmt.Errorf("the log of %v lacks entry %d", c.Group, next)
 		default:
-			c.waiting, r.addedBytes = append(c.waiting, entry), r.addedBytes+entry.Bytes()
+			taken = append(taken, entry)
 		}
 	}
-	if x.Confirmed {
+	if c.log.add(taken); x.Confirmed {
 		c.WholeBefore = max(c.WholeBefore, replica.StartOf(closedMs+1))
 	}
 	return nil
 }
 
-// Finish brings the machines to the cut.
-func (r *Replay) Finish() error {
-	if err := r.advance(); err != nil {
+// Finish brings the states to the cut, with so many groups loaded at once.
+func (r *Replay) Finish(atOnce int) error {
+	if err := r.replayTorrents(atOnce); err != nil {
 		return err
 	}
+	// A ledger's entries are examined from the time at which some log may not be whole.
+	whole := r.wholeBefore()
+	hasCauses := func(c *Copy, e *replica.Entry) bool { return e.Causal < whole || r.hasBatches(c, e) }
 	r.copies = slices.DeleteFunc(r.copies, func(c *Copy) bool { return r.isToCome(c.Group) })
+	if err := r.replayEach(atOnce, r.ofKind(fsm.KindMember), hasCauses); err != nil {
+		return err
+	}
+	if err := r.replayEach(1, r.ofKind(fsm.KindDirectory), func(*Copy, *replica.Entry) bool { return true }); err != nil {
+		return err
+	}
 	for _, c := range r.copies {
-		if len(c.waiting) > 0 {
-			c.WholeBefore = min(c.WholeBefore, c.waiting[0].Causal)
+		if len(c.log.waiting) > 0 {
+			c.WholeBefore = min(c.WholeBefore, c.log.waiting[0].Causal)
 		}
-		if err := r.requeue(c); err != nil {
+		if err := r.findOwed(c); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// advance applies the waiting entries. A ledger's are examined from the time at which some log may not be whole.
-func (r *Replay) advance() error {
-	whole := r.wholeBefore()
-	isReady := func(c *Copy, e *replica.Entry) bool {
-		if c.Group.Kind() == fsm.KindMember {
-			return e.Causal < whole
-		}
-		return !r.skipsSplit(c, e)
+func (r *Replay) ofKind(kind fsm.Kind) []*Copy {
+	return slices.DeleteFunc(slices.Clone(r.copies), func(c *Copy) bool { return c.Group.Kind() != kind })
+}
+
+func (r *Replay) replayEach(atOnce int, copies []*Copy, admit func(*Copy, *replica.Entry) bool) error {
+	var replaying errgroup.Group
+	replaying.SetLimit(atOnce)
+	for _, c := range copies {
+		replaying.Go(func() error { return r.replay(c, admit) })
 	}
-	for more := true; more; {
-		err := r.applyWhile(isReady)
-		if err == nil {
-			more, err = r.startChild()
-		}
+	return replaying.Wait()
+}
+
+// replay loads a group, applies its entries for as long as they are admitted, and parks it.
+func (r *Replay) replay(c *Copy, admit func(*Copy, *replica.Entry) bool) error {
+	m, history, err := r.states.Load(c.Group)
+	if err != nil {
+		return err
+	}
+	var commands [][]byte
+	for r.noteSealed(c, m); ; r.noteSealed(c, m) {
+		entry, err := c.log.next()
 		if err != nil {
 			return err
 		}
-	}
-	if err := r.applyWhile(r.hasBatches); err != nil {
-		return err
-	}
-	for _, c := range r.copies {
-		r.forgetDelivered(c)
-	}
-	r.addedBytes = 0
-	return nil
-}
-
-func (r *Replay) applyWhile(admit func(*Copy, *replica.Entry) bool) error {
-	var applying errgroup.Group
-	applying.SetLimit(runtime.GOMAXPROCS(0))
-	for _, c := range r.copies {
-		if !r.isToCome(c.Group) {
-			applying.Go(func() error { return c.applyWhile(admit) })
+		if entry == nil || !admit(c, entry) {
+			break
 		}
-	}
-	return applying.Wait()
-}
-
-func (c *Copy) applyWhile(admit func(*Copy, *replica.Entry) bool) error {
-	var applied int
-	var commands [][]byte
-	for ; applied < len(c.waiting) && admit(c, &c.waiting[applied]); applied++ {
-		entry := &c.waiting[applied]
-		c.Archive.Enter(entry.Index)
+		history.Enter(entry.Index)
 		commands = slices.AppendSeq(commands[:0], entry.Commands())
 		for some := range slices.Chunk(commands, fsm.PreviewMax) {
-			fsm.Preview(c.Machine, some)
+			fsm.Preview(m, some)
 			for _, command := range some {
-				if fsm.Unsupported(c.apply(entry, command)) {
-					return fmt.Errorf("%v: entry %d has a command of a later build", c.Group, entry.Index)
+				if err := r.apply(c, m, entry, command); err != nil {
+					return err
 				}
 			}
 		}
-		c.Last = entry.Stamp
-		c.noteSealed()
+		history.Commit()
+		c.Last, c.log.waiting = entry.Stamp, c.log.waiting[1:]
 	}
-	c.Archive.Commit()
-	c.waiting = slices.Delete(c.waiting, 0, applied)
-	return nil
+	if members, is := m.(*ledger.Shard); is {
+		for _, source := range r.layout.TorrentGroups() {
+			c.cursors = append(c.cursors, members.Cursor(source))
+		}
+	}
+	return r.states.Park(c.Group, m)
 }

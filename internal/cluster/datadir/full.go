@@ -64,7 +64,7 @@ func (d *Dir) OpenInMemory() (*Store, error) {
 
 // standInFor takes what a full disk holds, unless its log is unreadable or known to be an older copy.
 func (s *Store) standInFor(onDisk *Store) {
-	if onDisk.readLog() != nil {
+	if onDisk.readLog(false) != nil {
 		return
 	}
 	if s.checkRestartMarker(onDisk); s.marker.file != nil && !s.Boot.Old {

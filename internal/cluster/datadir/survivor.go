@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/restartmarker"
 	"github.com/lanternhold/lanternhold/internal/cluster/wal"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -48,7 +49,7 @@ func openSurvivor(options Options, openHistory func(*Survivor) error) (_ *Surviv
 		return nil, err
 	}
 	s := &Survivor{Store: d.newStore(d.path("store"), id)}
-	if err := s.readLog(); err != nil {
+	if err := s.readLog(true); err != nil {
 		return nil, err
 	}
 	record, err := restartmarker.Read(restartmarker.DefaultDir(), d.Path)
@@ -64,12 +65,24 @@ func openSurvivor(options Options, openHistory func(*Survivor) error) (_ *Surviv
 	return s, nil
 }
 
-// readLog is openLog that changes no file, and keeps none open.
-func (s *Store) readLog() (err error) {
+// readLog is openLog that changes no file, and keeps none open. If released, Boot has no entries.
+func (s *Store) readLog(released bool) (err error) {
 	options := s.dir.logOptions(s.ID)
-	options.ReadOnly = true
+	options.ReadOnly, options.Released = true, released
 	s.Log, s.Boot.Saved, err = wal.Open(s.dir.Files, s.path("log"), options)
 	return err
+}
+
+// Kept reads a group's log from the disk. It returns nil if there is no replica.
+func (s *Survivor) Kept(group fsm.Group) (*replica.Kept, error) {
+	if s.Boot.Saved[group] == nil {
+		return nil, nil
+	}
+	saved, err := s.Log.Saved(group)
+	if err != nil {
+		return nil, err
+	}
+	return saved.Kept()
 }
 
 // Load returns a snapshot, and a history that is complete at least up to it, unless Lacks then says otherwise.

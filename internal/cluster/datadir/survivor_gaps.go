@@ -55,7 +55,7 @@ func (s *Survivor) checkHistory(ctx context.Context, group fsm.Group, after uint
 
 // copySoundHistory needs nothing past the snapshot, which the log writes again.
 func (s *Survivor) copySoundHistory(ctx context.Context, group fsm.Group) error {
-	log, err := s.Boot.Saved[group].Kept()
+	log, err := s.Kept(group)
 	if err != nil || log == nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type Options struct {
 	SegmentBytes int
 	// ReadOnly has Open change no file. The Log then takes no Write.
 	ReadOnly bool
+	// Released has Open keep no entry in memory, and return none. Saved then reads one group's.
+	Released bool
 }
 
 // Log is an open log. It is not safe for concurrent use, and must not be used
@@ -39,6 +41,8 @@ type Log struct {
 	groups  []*group // by id
 	copying *group   // the last whose live entries were being copied forward
 	buffer  []byte
+	// releasing is Options.Released.
+	releasing bool
 }
 
 // item is one element of a frame's payload.
@@ -76,13 +80,14 @@ func Create(files vfs.FS, dir string, options Options, records ...replica.Record
 // file that is missing or cut short, matches disk.ErrDamaged, and an unknown format does not.
 func Open(files vfs.FS, dir string, options Options) (*Log, map[fsm.Group]*replica.Saved, error) {
 	l := newLog(files, dir, options)
+	l.releasing = options.Released
 	if err := l.open(l.replay); err != nil {
 		return nil, nil, errors.Join(err, l.Close())
 	}
 	saved := map[fsm.Group]*replica.Saved{}
 	for _, g := range l.groups {
 		g.copy = nil // one that a crash cut short
-		// No release is stored, so this has them all.
+		// No release is stored, so this has them all, or none.
 		saved[g.id] = &replica.Saved{State: g.held.State, Entries: l.find(g, g.first, math.MaxInt).held}
 	}
 	return l, saved, nil
@@ -96,7 +101,11 @@ func (l *Log) replay(segment uint64, offset int, payload []byte) error {
 		if c.Err() != nil {
 			return c.Err() // the frame passed its checksum, so this is not damage
 		}
-		l.group(it.record.Group).apply(it, placeFor(segment, offset+start, payload[start:len(payload)-len(c.Buffer())]))
+		g := l.group(it.record.Group)
+		if g.apply(it, placeFor(segment, offset+start, payload[start:len(payload)-len(c.Buffer())])); l.releasing {
+			g.contents.releaseAll()
+			g.copy.releaseAll()
+		}
 	}
 	return nil
 }

@@ -34,6 +34,19 @@ func readBack(t *testing.T, log *Log, random *rand.Rand) model {
 	return found
 }
 
+func readGroupByGroup(t *testing.T, files vfs.FS) model {
+	log, saved, err := Open(files, "log", Options{Store: small.Store, ReadOnly: true, Released: true})
+	must(t, err)
+	for id := range saved {
+		if held := len(saved[id].Entries) + len(log.group(id).held.Entries); held > 0 {
+			t.Fatalf("%d entries of %v are in memory", held, id)
+		}
+		saved[id], err = log.Saved(id)
+		must(t, err)
+	}
+	return saved
+}
+
 func TestReleasedEntriesLeaveMemoryAndStayOnTheDisk(t *testing.T) {
 	for seed := range uint64(8) {
 		files, m, random := vfs.NewMem(), model{}, rand.New(rand.NewPCG(seed, 2))
@@ -67,6 +80,9 @@ func TestReleasedEntriesLeaveMemoryAndStayOnTheDisk(t *testing.T) {
 				_, saved, err := Open(files, "log", Options{Store: small.Store, ReadOnly: true})
 				if must(t, err); !bytes.Equal(model(saved).encode(), m.encode()) {
 					t.Fatalf("seed %d: the disk lacks something after %d records", seed, i)
+				}
+				if !bytes.Equal(readGroupByGroup(t, files).encode(), m.encode()) {
+					t.Fatalf("seed %d: a log that is opened without its entries lacks something after %d records", seed, i)
 				}
 			}
 		}

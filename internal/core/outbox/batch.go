@@ -68,16 +68,6 @@ func (b *Batch) Code(c *codec.Coder) {
 	codec.Slice(c, &b.Outages)
 }
 
-// opened returns the batch with its Findings decoded.
-func (b Batch) opened() Batch {
-	for _, queued := range b.queued {
-		b.Findings = append(b.Findings, evidence.Finding{})
-		_ = codec.Decode(queued.encoded, &b.Findings[len(b.Findings)-1]) // it was decoded before it was queued
-	}
-	b.queued = nil
-	return b
-}
-
 func (b *Batch) items() int {
 	return len(b.Usage) + len(b.Findings) + len(b.queued) + len(b.Outages) + int(min(b.Row, 1))
 }

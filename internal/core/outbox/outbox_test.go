@@ -122,3 +122,13 @@ func TestAHeldOutboxServesOlderDestinations(t *testing.T) {
 		t.Errorf("%d arrived live, and %d after the restore", live.used[1], backup.used[1])
 	}
 }
+
+// opened returns the batch with its Findings decoded.
+func (b Batch) opened() Batch {
+	for _, queued := range b.queued {
+		b.Findings = append(b.Findings, evidence.Finding{})
+		_ = codec.Decode(queued.encoded, &b.Findings[len(b.Findings)-1]) // it was decoded before it was queued
+	}
+	b.queued = nil
+	return b
+}

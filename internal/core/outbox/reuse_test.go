@@ -2,11 +2,11 @@ package outbox
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -49,34 +49,18 @@ func TestUsageAndFindingsAreNoObjectsOfTheirOwn(t *testing.T) {
 	}
 }
 
-func TestABufferThatOthersReadIsNotUsedAgain(t *testing.T) {
-	for name, capture := range map[string]func(*Outbox) func() []byte{
-		"a lazy snapshot": func(o *Outbox) func() []byte {
-			pieces := codec.LazySnapshot(o)
-			return func() (all []byte) {
-				for piece := range pieces {
-					all = append(all, piece...)
-				}
-				return all
-			}
-		},
-		"a backup's batches": func(o *Outbox) func() []byte {
-			batches, _ := o.Sealed(layout.MemberGroups()[0])
-			return func() []byte { return codec.Encode(new(codec.List[Batch, *Batch](slices.Clone(batches)))) }
-		},
-	} {
-		o, twin := newTurns(), newTurns()
-		for range 20 { // enough batches for a snapshot to put them off
-			o.take(true)
-			twin.take(true)
-		}
-		later, want := capture(o.Outbox), capture(twin.Outbox)()
-		for range 3 {
-			o.take(false)
-		}
-		if !bytes.Equal(later(), want) {
-			t.Errorf("%s has changed", name)
-		}
+func TestABufferThatALazySnapshotReadsIsNotUsedAgain(t *testing.T) {
+	o, twin := newTurns(), newTurns()
+	for range 20 { // enough batches for a snapshot to put them off
+		o.take(true)
+		twin.take(true)
+	}
+	pieces, want := codec.LazySnapshot(o.Outbox), fsmtest.Join(nil, codec.LazySnapshot(twin.Outbox))
+	for range 3 {
+		o.take(false)
+	}
+	if !bytes.Equal(fsmtest.Join(nil, pieces), want) {
+		t.Error("it has changed")
 	}
 }
 

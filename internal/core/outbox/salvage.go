@@ -11,15 +11,24 @@ import (
 // These serve an offline backup, which has to make one node's copies of the torrent and
 // member shards agree although their logs end at different moments. No replica calls them.
 
-// Sealed returns the batches that a destination has not confirmed, and the Seq of the
-// last batch ever made for it.
-func (o *Outbox) Sealed(destination fsm.Group) (batches []Batch, last uint64) {
-	q := &o.queues[destination.Index()]
-	q.lent = nil // the caller may keep it
-	for _, batch := range q.sealed {
-		batches = append(batches, batch.opened())
+// SealedAfter returns the batches past a cursor that its destination has not confirmed, and the Seq of the last
+// batch ever made for that. They are only for encoding, and last until the next change.
+func (o *Outbox) SealedAfter(cursor Cursor) (batches []Batch, last uint64) {
+	q := &o.queues[cursor.Destination.Index()]
+	first := len(q.sealed)
+	for first > 0 && q.sealed[first-1].Seq > cursor.Seq {
+		first--
 	}
-	return batches, q.seq
+	return q.sealed[first:], q.seq
+}
+
+// Confirmed returns the Seq of the last batch that a destination is known to have taken.
+func (o *Outbox) Confirmed(destination fsm.Group) uint64 {
+	q := &o.queues[destination.Index()]
+	if len(q.sealed) > 0 {
+		return q.sealed[0].Seq - 1
+	}
+	return q.seq
 }
 
 // Dropped returns the Seq of the last batch for a destination that cannot be offered again.
