@@ -103,7 +103,7 @@ func (l *Log) replay(segment uint64, offset int, payload []byte) error {
 		}
 		g := l.group(it.record.Group)
 		if g.apply(it, placeFor(segment, offset+start, payload[start:len(payload)-len(c.Buffer())])); l.releasing {
-			g.contents.releaseAll()
+			g.releaseAll()
 			g.copy.releaseAll()
 		}
 	}
