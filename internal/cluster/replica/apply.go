@@ -164,8 +164,8 @@ func (r *replica) executeBy(run func(group fsm.Group, work, done func()), work f
 type task struct {
 	stamp    fsm.Stamp
 	contents contents
-	// pieces is the state after a checksum command.
-	pieces iter.Seq[[]byte]
+	// snapshot is the state after a checksum command. If the replica ends first, its Machine goes with it.
+	snapshot *fsm.OpenSnapshot
 	// offshoot is what a split has made, and handed the Machine as of its entry.
 	offshoot *offshoot
 	handed   checkpoint
@@ -222,8 +222,8 @@ func (r *replica) apply(m *raftpb.Message) {
 				r.branch(made, tasks[i].handed)
 			}
 			r.host.answerProposal(lead, &tasks[i].proposal)
-			if tasks[i].pieces != nil {
-				r.hash(tasks[i].stamp.Index, tasks[i].pieces)
+			if tasks[i].snapshot != nil {
+				r.hash(tasks[i].stamp.Index, tasks[i].snapshot.Pieces)
 			}
 		}
 		if cap(replies) > cap(r.spareReplies) {
@@ -257,7 +257,7 @@ func (w *worker) run(t *task, replies packed) packed {
 		w.failure = fmt.Errorf("entry %d has feature level %d, and this build has %d", t.stamp.Index, t.contents.level, model.LevelMax)
 		return replies
 	case t.contents.checksum:
-		t.pieces = fsm.LazySnapshot(w.stateMachine)
+		t.snapshot = fsm.TakeSnapshot(w.stateMachine)
 	}
 	callers, answered, start := t.proposal.callers, 0, len(replies)
 	w.commands = slices.AppendSeq(w.commands[:0], t.contents.commands.items())

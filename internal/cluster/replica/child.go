@@ -83,7 +83,7 @@ func (h *Host) inherit(g *group, w *worker, index uint64, half fsm.Half, saved f
 		w.guard(func() {
 			if half != nil {
 				if w.failure = fsm.Inherit(w.stateMachine, half); w.failure == nil {
-					pieces = fsm.LazySnapshot(w.stateMachine)
+					pieces = fsm.TakeSnapshot(w.stateMachine).Pieces
 				}
 			}
 		})

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -110,7 +109,7 @@ func (r *replica) takeSnapshot() {
 	h, w, point := r.host, r.worker, r.handed
 	h.snapshotting, r.snapshots.saving = true, true
 	r.snapshots.loggedBytes = 0
-	var pieces iter.Seq[[]byte]
+	var snapshot *fsm.OpenSnapshot
 	var failure error
 	ended := func() {
 		h.snapshotting, r.snapshots.saving = false, false
@@ -119,14 +118,15 @@ func (r *replica) takeSnapshot() {
 		}
 	}
 	h.env.Executor.Run(r.group.name, func() {
-		w.guard(func() { pieces = fsm.LazySnapshot(w.stateMachine) })
+		w.guard(func() { snapshot = fsm.TakeSnapshot(w.stateMachine) })
 		failure = w.failure
 	}, func() {
 		if failure != nil || r.retired || r.guardsChild() {
+			r.execute(func(fsm.StateMachine) { snapshot.Close() }, func() {})
 			ended()
 			return
 		}
-		h.env.Snapshots.Save(r.group.name, point.Index, w.guardPieces(pieces, &failure), func(bytes int) {
+		h.env.Snapshots.Save(r.group.name, point.Index, w.guardPieces(snapshot.Pieces, &failure), func(bytes int) {
 			ended()
 			r.rescheduleSnapshot(bytes)
 			if !r.retired && point.Index > r.state.Snapshot.Index {

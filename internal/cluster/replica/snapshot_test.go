@@ -1,6 +1,11 @@
 package replica
 
-import "testing"
+import (
+	"iter"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
 
 func TestBusyGroupsDoNotStarveAQuietOnesSnapshot(t *testing.T) {
 	const awake, due = 2 * snapshotAgeMax, 8 << 20
@@ -17,5 +22,32 @@ func TestBusyGroupsDoNotStarveAQuietOnesSnapshot(t *testing.T) {
 	}
 	if hasty := (snapshotSchedule{loggedBytes: due + 1, dueBytes: due, takenAt: awake}); hasty.urgency(awake) > 0 {
 		t.Error("a snapshot is due at once after the last")
+	}
+}
+
+// lazyTally counts its snapshots that are neither read nor closed.
+type lazyTally struct {
+	tally
+	open int
+}
+
+func (m *lazyTally) LazySnapshot() iter.Seq[[]byte] {
+	pieces := fsm.Whole(m.Snapshot(nil))
+	m.open++
+	return func(yield func([]byte) bool) {
+		pieces(yield)
+		m.open--
+	}
+}
+
+func TestASnapshotThatASplitOvertakesIsClosed(t *testing.T) {
+	c := newTestCluster(t, 1)
+	leader, _ := c.roles()
+	r, m := leader.replica(), new(lazyTally)
+	r.worker.stateMachine = m
+	r.takeSnapshot()
+	r.children = []*group{{starting: true}} // as a split does that was queued before it
+	if c.run(tickInterval, tickInterval); m.open != 0 || leader.counters[snapshotsTaken] > 0 {
+		t.Errorf("%d snapshots are open, and %d were saved", m.open, leader.counters[snapshotsTaken])
 	}
 }

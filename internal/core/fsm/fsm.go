@@ -52,6 +52,7 @@ type LazySnapshotter interface {
 	// LazySnapshot captures the state. Its result, which serves once, yields what Snapshot
 	// would have given, in pieces that are quick to make and valid until the next.
 	// Making a piece counts as a call to the Machine. Any others may come between two.
+	// The Machine holds on to the state until the pieces end or are broken off; see OpenSnapshot.
 	LazySnapshot() iter.Seq[[]byte]
 }
 

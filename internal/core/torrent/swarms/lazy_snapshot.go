@@ -23,7 +23,7 @@ const packedBytesPerPiece = 8 << 10
 // must go through edit. TestALazySnapshotIgnoresEachCommand holds them to that.
 //
 // Two snapshots may be under way, as when a backup meets one. A third sets aside all that
-// the first still needs, so that one which was given up costs nothing for long.
+// the first still needs, so that no change is preserved more than twice. One whose pieces are broken off needs nothing more.
 func (s *Store) LazySnapshot(codeHead func(*codec.Coder)) iter.Seq[[]byte] {
 	t := s.table
 	f := &shardSnapshot{
@@ -78,6 +78,7 @@ type shardSnapshot struct {
 // swarmSnapshot is the part of a swarm that a snapshot has yet to yield.
 type swarmSnapshot struct {
 	shard *shardSnapshot
+	// swarm is nil once all of it has been preserved. After a split it belongs to another goroutine.
 	swarm *Swarm
 	// earlier is the same for the snapshot before, if that still needs the swarm.
 	earlier *swarmSnapshot
@@ -153,6 +154,9 @@ func (f *shardSnapshot) preservePacked(id rowID) {
 
 // leave tells the swarm that the snapshot needs it no more.
 func (f *swarmSnapshot) leave() {
+	if f.swarm == nil {
+		return
+	}
 	for link := &f.swarm.snapshotted; *link != nil; link = &(*link).earlier {
 		if *link == f {
 			*link = f.earlier
@@ -296,6 +300,7 @@ func release(link **swarmSnapshot) {
 		for i := f.next; i < f.end; i++ {
 			f.preserveRecord(i)
 		}
+		f.swarm = nil
 	}
 	*link = nil
 }
