@@ -62,6 +62,7 @@ type watched struct {
 }
 
 func (m *watched) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
+	watchedArchive{world: m.process.world, process: m.process, group: m.group}.Pause() // as the server may before each command
 	checks := &m.process.world.checks
 	m.ordinal++
 	if at.Index != m.last.Index {
@@ -81,11 +82,15 @@ func (m *watched) Snapshot(dst []byte) []byte { return fsmtest.Join(dst, m.LazyS
 func (m *watched) LazySnapshot() iter.Seq[[]byte] {
 	after, pieces := entryName{m.group, m.last.Index}, fsm.LazySnapshot(m.StateMachine)
 	return func(yield func([]byte) bool) {
-		all := fsmtest.Join(nil, pieces)
+		var all []byte
+		for piece := range pieces {
+			if all = append(all, piece...); !yield(piece) {
+				return
+			}
+		}
 		if after.index != 0 {
 			m.process.world.checks.replay.noteState(after, all)
 		}
-		yield(all)
 	}
 }
 
@@ -108,8 +113,9 @@ func (m *watched) RestoreFrom(c *codec.Coder) error {
 // watchedArchive is an Archive that shows the checks what is put in it.
 type watchedArchive struct {
 	*archive.Group
-	world *world
-	group fsm.Group
+	world   *world
+	process *process
+	group   fsm.Group
 }
 
 func (a watchedArchive) Put(key, value []byte) {

@@ -37,17 +37,20 @@ func (t *task) injectFaults(length time.Duration, extra []fault) {
 		mix = append(mix, slices.Repeat(splitFaults, 1+len(mix)/8)...)
 	}
 	mix = append(mix, slices.Repeat(extra, 1+len(mix)/16)...)
-	active, gapMax := 0, t.between(time.Second, 8*time.Second)
+	gapMax := t.between(time.Second, 8*time.Second)
 	for end := t.now + length; t.now < end; t.sleep(t.between(0, gapMax)) {
+		if t.now < t.calmUntil {
+			continue
+		}
 		t.copyDisk(pick(t.world, t.members()))
 		f, victim := pick(t.world, mix), t.victim()
-		active++
+		t.faultsUnderWay++
 		t.spawn(func(t *task) {
 			f(t, victim)
-			active--
+			t.faultsUnderWay--
 		})
 	}
-	t.await(outageMax*4, func() bool { return active == 0 })
+	t.await(outageMax*4, func() bool { return t.faultsUnderWay == 0 })
 }
 
 // victim prefers a leader, whose faults matter most.

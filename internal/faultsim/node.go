@@ -1,10 +1,10 @@
 package faultsim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -14,7 +14,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
@@ -70,6 +69,7 @@ type process struct {
 
 	writes    []logWrite // the first is being synced
 	busyUntil map[fsm.Group]time.Duration
+	locks     map[fsm.Group]*machineLock
 	receiving map[fsm.Group]bool
 	saves     int
 	calls     []*call
@@ -92,8 +92,8 @@ func (n *node) entry() roster.Node {
 
 const (
 	dataPath = "/data"
-	// segmentBytes is small, so that short runs recycle segments.
-	segmentBytes = 16 << 10
+	// usualSegmentBytes is small, so that short runs recycle segments.
+	usualSegmentBytes = 16 << 10
 )
 
 func (n *node) lockDir() (*datadir.Dir, error) {
@@ -102,7 +102,7 @@ func (n *node) lockDir() (*datadir.Dir, error) {
 		Files: n.disk, Path: dataPath, Owner: datadir.Owner{Node: uint64(n.id)}, Layout: w.layout.AfterSplits(0), Logger: w.logger(n.id),
 		OpenRestartMarker: func() (datadir.RestartMarker, []byte, error) { return &n.restartMarker, n.restartMarker.record, nil },
 		FindPlace:         func() datadir.Place { return n.place },
-		NewStoreID:        w.random.Uint64, SegmentBytes: segmentBytes, ArchiveMode: archive.Stepped,
+		NewStoreID:        w.random.Uint64, SegmentBytes: cmp.Or(w.segmentBytes, usualSegmentBytes), ArchiveMode: archive.Stepped,
 	})
 }
 
@@ -126,7 +126,7 @@ func (n *node) start() {
 	}
 	p := &process{
 		node: n, stateMachines: map[fsm.Group]*watched{}, busyUntil: map[fsm.Group]time.Duration{},
-		receiving: map[fsm.Group]bool{}, resumedAt: w.now,
+		locks: map[fsm.Group]*machineLock{}, receiving: map[fsm.Group]bool{}, resumedAt: w.now,
 	}
 	err := p.open()
 	if err != nil {
@@ -179,7 +179,7 @@ func (p *process) history(group fsm.Group) *archive.Group {
 
 func (p *process) newStateMachine(group fsm.Group) fsm.StateMachine {
 	w := p.world
-	m := &watched{StateMachine: pipeline.StateMachines(w.layout.AfterSplits(0), w.policy)(group, watchedArchive{p.history(group), w, group}), process: p, group: group}
+	m := &watched{StateMachine: pipeline.StateMachines(w.layout.AfterSplits(0), w.policy)(group, watchedArchive{p.history(group), w, p, group}), process: p, group: group}
 	if d, isDirectory := m.StateMachine.(*directory.Directory); isDirectory {
 		p.directory = d
 	}
@@ -194,6 +194,7 @@ func (n *node) halt() {
 		return
 	}
 	n.process, p.dead = nil, true
+	p.finishPauses()
 	n.world.must(errors.Join(p.store.Close(), p.dir.Unlock()))
 	n.world.counts["parts_set_aside"] += p.dir.SetAsides.Load()
 	for name, count := range p.host.Counters() {
@@ -273,33 +274,3 @@ func (p *process) resume() {
 	p.paused, p.resumedAt = false, p.world.now
 	p.enqueue(func() {})
 }
-
-// Run implements replica.Executor.
-func (p *process) Run(group fsm.Group, work, done func()) {
-	w := p.world
-	p.busyUntil[group] = max(p.busyUntil[group], w.now) + w.between(0, 100*time.Microsecond+p.applyDelay+p.sickness.busy)
-	p.later(p.busyUntil[group]-w.now, func() {
-		work()
-		p.history(group).Commit()
-		p.enqueue(done)
-	})
-}
-
-// RunAtLowPriority implements replica.Executor. A slow process delays all work alike.
-func (p *process) RunAtLowPriority(group fsm.Group, work, done func()) { p.Run(group, work, done) }
-
-// Consume implements replica.Executor.
-func (p *process) Consume(_ fsm.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
-	p.RunAside(func() { use(fsmtest.Join(nil, pieces)) }, done)
-}
-
-// RunAside implements replica.Executor.
-func (p *process) RunAside(work, done func()) {
-	p.later(p.world.between(0, time.Millisecond+p.applyDelay), func() {
-		work()
-		p.enqueue(done)
-	})
-}
-
-// Deliver implements replica.Executor.
-func (p *process) Deliver(callbacks func()) { p.later(0, callbacks) }

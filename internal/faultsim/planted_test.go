@@ -111,6 +111,16 @@ var zonedBugs = map[string][]bug{
 		"a parent that lets go of its unsaved child", scenario, "cluster/replica/split.go",
 		"!g.starting && !g.unsaved() && g.route.term > 0", "g.route.term > 0",
 	}},
+	"TestTightSeeds": {{
+		"a mend that forgets released entries", durability, "cluster/wal/mend.go",
+		"for final := false; !final; {", "g.forgetThrough(g.released())\n\t\tfor final := false; !final; {",
+	}, {
+		"lost entries that the Host is not told of", durability, "cluster/datadir/inspect.go",
+		"host.EntriesLost(group, lostThrough[group])", "_ = group",
+	}, {
+		"released entries that are not read back", progress, "cluster/replica/storage.go",
+		"if l.stored.Index < l.base.Index {", "if false {",
+	}},
 	"TestStallingSeeds": {{
 		"one answer from each voter without a fence", durability, "cluster/replica/inquiry.go",
 		"without(members.voting(), q.answeredBefore...)", "[]ID{}",
@@ -224,15 +234,26 @@ func (b *bug) overlay(t *testing.T) string {
 	if count := strings.Count(string(source), b.from); err != nil || count != 1 {
 		t.Fatalf("%s holds %q %d times (error: %v); plant the bug anew", b.file, b.from, count, err)
 	}
-	edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
+	return writeOverlay(t, map[string]string{original: strings.Replace(string(source), b.from, b.to, 1)})
+}
+
+// writeOverlay returns the path of an overlay that gives files other contents.
+func writeOverlay(t *testing.T, contents map[string]string) string {
+	t.Helper()
+	write := func(content []byte) string {
+		path := filepath.Join(t.TempDir(), "edited.go")
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	edited := map[string]string{}
+	for original, content := range contents {
+		edited[original] = write([]byte(content))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": edited})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for path, content := range map[string]string{edited: strings.Replace(string(source), b.from, b.to, 1), overlay: string(replacements)} {
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return overlay
+	return write(overlay)
 }

@@ -78,6 +78,13 @@ func TestOutlivingSeeds(t *testing.T) {
 	sweep(t, RunOutliving, max(1, *seedCount/4), neverSimulated)
 }
 
+// tightShare is how many of -seeds there are for each tight one.
+const tightShare = 4
+
+func TestTightSeeds(t *testing.T) {
+	sweep(t, RunTight, max(1, *seedCount/tightShare), slices.Concat(onlyWithMoves, onlyAfterDeaths, neverSimulated))
+}
+
 func TestCombinedSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	sweep(t, RunCombined, max(1, *seedCount/4), slices.Concat(onlyAfterDeaths, neverSimulated))

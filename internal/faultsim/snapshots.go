@@ -25,17 +25,17 @@ const savesPerCompaction = 32
 type snapshots struct{ *process }
 
 func (s snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
-	s.later(s.saveDelay()+s.world.childSaveDelay(group, index), func() {
-		size := 0
-		counted := func(write func([]byte) bool) {
-			pieces(func(piece []byte) bool {
-				size += len(piece)
-				return write(piece)
-			})
-		}
-		if s.save(group, index, counted) {
-			s.enqueue(func() { done(size) })
-		}
+	w := s.world
+	delay := s.saveDelay() + w.childSaveDelay(group, index)
+	if w.saveDelayMax > 0 {
+		delay += w.between(0, w.saveDelayMax)
+	}
+	s.later(delay, func() {
+		s.gather(group, pieces, func(whole []byte) {
+			if s.save(group, index, fsm.Whole(whole)) {
+				s.enqueue(func() { done(len(whole)) })
+			}
+		})
 	})
 }
 

@@ -28,6 +28,7 @@ type shape struct {
 	upgrades levelSwitch
 	// splitsUpTo, unless zero, is the most torrent shards that the operator asks for.
 	splitsUpTo int
+	tightness
 }
 
 // world is one run.
@@ -53,6 +54,10 @@ type world struct {
 	retiring *node
 	// outliving is set while a long absence is under way.
 	outliving bool
+
+	// faultsUnderWay counts those that have begun and not ended. No other begins before calmUntil.
+	faultsUnderWay int
+	calmUntil      time.Duration
 
 	resizing
 	wantedShards int

@@ -75,7 +75,9 @@ type replica struct {
 	// damaged is set if its files failed a check although it still runs from memory.
 	damaged   bool
 	damagedAt time.Duration
-	retired   bool
+	// mending is set from then until the record of the snapshot that replaces them is synced.
+	mending bool
+	retired bool
 	// caughtUp is set once it has been level with its leader. See Host.catchUp.
 	caughtUp bool
 }

@@ -141,8 +141,12 @@ func (r *replica) takeSnapshot() {
 func (r *replica) compact(point checkpoint) {
 	h := r.host
 	h.counters[snapshotsTaken]++
-	r.state.Snapshot, r.snapshots.wanted, r.damaged = point, point.Index < r.snapshots.through, false
+	r.state.Snapshot, r.snapshots.wanted = point, point.Index < r.snapshots.through
 	r.shortenLog()
+	if r.damaged {
+		r.damaged, r.mending = false, true
+		h.afterSync(func() { r.mending = false })
+	}
 	r.pruneAfterSync()
 }
 
@@ -171,7 +175,9 @@ func (r *replica) restore(index uint64) {
 }
 
 // impaired reports whether the replica could not rebuild another, and so should not lead.
-func (r *replica) impaired() bool { return r.damaged || !r.host.env.Snapshots.HasHistory(r.group.name) }
+func (r *replica) impaired() bool {
+	return r.damaged || r.mending || !r.host.env.Snapshots.HasHistory(r.group.name)
+}
 
 // note goes with a snapshot's stream, and stands for Raft's MsgSnap.
 type note struct {
