@@ -117,7 +117,8 @@ var zonedBugs = map[string][]bug{
 	}, {
 		"lost entries that the Host is not told of", durability, "cluster/datadir/inspect.go",
 		"host.EntriesLost(group, lostThrough[group])", "_ = group",
-	}, {
+	}},
+	"TestANodeThatLacksReleasedEntriesStandsInDuringASplit": {{
 		"released entries that are not read back", progress, "cluster/replica/storage.go",
 		"if l.stored.Index < l.base.Index {", "if false {",
 	}},
