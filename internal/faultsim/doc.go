@@ -40,4 +40,7 @@
 // while the one node that counts on it is silent. TestSplittingSeeds runs as many while torrent shards split, and
 // strikes within milliseconds of a split. TestOutlivingSeeds keeps one of three voters away until it is suspended, and then harms another.
 // TestReplacingSeeds does so as that voter is replaced, as its shard splits, or while its disk hangs.
+//
+// TestTightSeeds has tiny logs and slow snapshots, pauses machines in mid-command, and spoils files under running
+// nodes. TestTinyThresholds runs it in builds whose constants are tiny too.
 package faultsim

@@ -12,4 +12,4 @@
 
 **Cost.** A mend copies all that is live, and the node's writes wait for that. It was at most about 128 MiB, and can now be the whole log.
 
-**Tests.** In `internal/cluster/wal`: `TestReleasedEntriesLeaveMemoryAndStayOnTheDisk`, `TestMendingNamesTheReleasedEntriesThatAreLostAndKeepsAllOthers`, `TestAFlippedBitIsNeverReadBack` and `TestPowerLossAtEachStepOfMendingLosesNoSoundEntry`. In `internal/cluster/replica`: `TestReplicasThatAllLoseEntriesSaySoAndSaveThemselves` and `TestNoReplicaIsGivenUpWhenAllSnapshotsAreSpoiltAtOnce`. In `internal/backup`: `TestSalvageGoesOnBesideALogWithAGap`.
+**Tests.** In `internal/cluster/wal`: `TestReleasedEntriesLeaveMemoryAndStayOnTheDisk`, `TestMendingNamesTheReleasedEntriesThatAreLostAndKeepsAllOthers`, `TestAFlippedBitIsNeverReadBack` and `TestPowerLossAtEachStepOfMendingLosesNoSoundEntry`. In `internal/cluster/replica`: `TestReplicasThatAllLoseEntriesSaySoAndSaveThemselves` and `TestNoReplicaIsGivenUpWhenAllSnapshotsAreSpoiltAtOnce`. In `internal/backup`: `TestSalvageGoesOnBesideALogWithAGap`. `TestTightSeeds` catches the old mend when it is planted, at its second seed.

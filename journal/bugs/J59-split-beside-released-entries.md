@@ -10,4 +10,4 @@
 
 **Cost.** Up to about 4 MiB of memory for each follower of each group while it catches up. The tails of up to 64 MiB have left memory.
 
-**Tests.** `TestEntriesInMemoryAreBoundedAndAreReadBackForAFollower`, `TestTheLastSnapshotServesAFollowerAlthoughLaterEntriesAreReleased` and `TestAFollowerIsKeptWhatItLacksWhileThatIsLessThanASnapshot` in `internal/cluster/replica`.
+**Tests.** `TestEntriesInMemoryAreBoundedAndAreReadBackForAFollower`, `TestTheLastSnapshotServesAFollowerAlthoughLaterEntriesAreReleased` and `TestAFollowerIsKeptWhatItLacksWhileThatIsLessThanASnapshot` in `internal/cluster/replica`. In the simulator, `TestANodeThatLacksReleasedEntriesStandsInDuringASplit` and `TestTightSeeds` both catch the old behaviour when it is planted.
