@@ -1,4 +1,4 @@
-# K1: A lifted conviction pays released bytes again
+# L1: A lifted conviction pays released bytes again
 
 **Found by** the tester who checked clients' records against the promises, from a lead of the tester of credit.
 

@@ -1,4 +1,4 @@
-# K2: One failed read of a cold page stops a replica for good
+# L2: One failed read of a cold page stops a replica for good
 
 **Found by** the tester who checked clients' records against the promises.
 

@@ -1,4 +1,4 @@
-# K3: After the allowance has paid old held bytes, newer ones expire in their place
+# L3: After the allowance has paid old held bytes, newer ones expire in their place
 
 **Found by** the tester who checked clients' records against the promises.
 
