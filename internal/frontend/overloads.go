@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +14,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
-// overloadLookEvery is well within the time from a window's end until it is due.
-const overloadLookEvery = time.Second
+const (
+	// overloadLookEvery is well within the time from a window's end until it is due.
+	overloadLookEvery = time.Second
+	// overloadMembersMin is chosen. Refusals of fewer members between two looks excuse only their own torrents, since they may have brought those about.
+	overloadMembersMin = 16
+)
 
 // overload follows this node's refusals of one shard's announces. A shard cannot see those, and would
 // take the downloads that they hide for their uploaders' lies.
@@ -39,12 +44,14 @@ func (o *overload) look(refused bool, nowMs, longMs int64) (_ model.Period, due 
 	return o.spell, isDue()
 }
 
-// shortage is an overload of refusals for lack of memory, with their torrents.
+// shortage is an overload of refusals for lack of memory, or of few members, with their torrents.
 type shortage struct {
 	overload overload
 	mu       sync.Mutex
 	fresh    map[torrent.Bucket]model.MemberID   // since the last look, as in a note; under mu
 	unnoted  map[torrent.Bucket]torrent.Refusals // timed by the looks
+	// others is the members that were refused since the last look, for another reason than memory. It is under mu.
+	others []model.MemberID
 }
 
 func (s *shortage) add(hash model.InfoHash, member model.MemberID) {
@@ -60,11 +67,22 @@ func (s *shortage) add(hash model.InfoHash, member model.MemberID) {
 	s.fresh[bucket] = member
 }
 
+// addOther is add for another reason than memory. It reports whether that has befallen too many members to be their own doing.
+func (s *shortage) addOther(hash model.InfoHash, member model.MemberID) (widespread bool) {
+	s.add(hash, member)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.others) < overloadMembersMin && !slices.Contains(s.others, member) {
+		s.others = append(s.others, member)
+	}
+	return len(s.others) == overloadMembersMin
+}
+
 // look returns what the shard has yet to be told.
 func (s *shortage) look(inService bool, nowMs, longMs int64) (note torrent.Shortage, due bool) {
 	s.mu.Lock()
 	fresh := s.fresh
-	s.fresh = nil
+	s.fresh, s.others = nil, s.others[:0]
 	s.mu.Unlock()
 	if !inService {
 		fresh = nil
@@ -95,7 +113,7 @@ func (r *request) noteRefusal(why outcome) {
 	case why != outcomeNoMemory && o.refused.Load(), !r.known(), s.gate.Floods(r.announce.Member):
 	case why == outcomeNoMemory:
 		s.shortages[shard].add(r.announce.InfoHash, r.announce.Member)
-	default:
+	case s.shortages[shard].addOther(r.announce.InfoHash, r.announce.Member):
 		o.refused.Store(true)
 	}
 }

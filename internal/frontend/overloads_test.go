@@ -77,3 +77,24 @@ func TestOnlyLastingRefusalsAreAnOverloadAndItIsKeptUntilItIsNoted(t *testing.T)
 		}
 	}
 }
+
+func TestRefusalsOfAFewMembersExcuseOnlyTheirTorrents(t *testing.T) {
+	var s shortage
+	for look := range int64(3) {
+		for n := range 1000 {
+			if member := model.MemberID(100*look) + model.MemberID(1+n%(overloadMembersMin-1)); s.addOther(model.InfoHash{1}, member) {
+				t.Fatalf("refusal %d is an overload", n)
+			}
+		}
+		if note, due := s.look(true, 100_000+1000*look, 2000); look == 2 && (!due || len(note.Refused) != 1) {
+			t.Errorf("the shard is told %+v: %t", note, due)
+		}
+	}
+	widespread := false
+	for member := range model.MemberID(overloadMembersMin) {
+		widespread = s.addOther(model.InfoHash{1}, 1+member)
+	}
+	if !widespread {
+		t.Error("refusals of many members are no overload")
+	}
+}

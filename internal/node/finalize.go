@@ -17,7 +17,7 @@ import (
 // finalize takes a shard's due windows to final. They all fall due at the same
 // moment, and every replica has to seal, accept and store them, so doing that at
 // full speed would leave announces short of cores for seconds.
-func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
+func (n *node) finalize(ctx context.Context, shard fsm.Group, outages *pipeline.Outages) error {
 	backlog, err := torrent.ReadBacklog.Call(n.cluster, shard, &codec.Empty{})
 	if err != nil {
 		return err
@@ -28,7 +28,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	var done int64
 	finalizer := pipeline.Finalizer{
 		Caller: asLeader{n.cluster, shard, n.cluster.Leads}, Layout: n.layout(), Shard: shard,
-		Together: panics.Together, Unauditable: n.directory.Unauditable,
+		Together: panics.Together, Outages: outages, Unauditable: n.directory.Unauditable,
 		Scoring: func(long bool, work func()) {
 			if long {
 				aside(work)

@@ -48,8 +48,9 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 		})
 	})
 	running.Go(func() {
+		outages := &pipeline.Outages{NowMs: func() int64 { return time.Now().UnixMilli() }}
 		for due.await(ctx) {
-			n.report(shard, "finalize", panics.Guard(func() error { return n.finalize(ctx, shard) }))
+			n.report(shard, "finalize", panics.Guard(func() error { return n.finalize(ctx, shard, outages) }))
 			queued.raiseIf(true)
 		}
 	})

@@ -229,3 +229,31 @@ func TestHeldBytesExpireAtTheirOwnTimeWhateverElseIsPaid(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExcuseForBytesThatHaveLeftTheHoldsPaysNoOthers(t *testing.T) {
+	for name, leave := range map[string]func(*fixture, *deniedClaim){
+		"were paid by the observing stage": func(f *fixture, old *deniedClaim) {
+			f.revise(func(p *model.Policy) { p.Enforcement = model.EnforceObserve })
+			f.deliverClaim(old)
+			f.revise(func(p *model.Policy) { p.Enforcement = model.EnforceHold })
+		},
+		"have expired": func(f *fixture, old *deniedClaim) {
+			f.revise(func(p *model.Policy) { p.HeldExpiryMs = 4 * windowMs })
+			f.deliverClaim(old)
+			for range 6 * windowMs / 1000 {
+				f.NowMs += 1000
+				f.tend()
+			}
+		},
+	} {
+		f, old := startWithTransfers(t), &deniedClaim{torrent: 1, bytes: 8 * mebibyte}
+		leave(f, old)
+		f.claim(1, 1000*mebibyte, 1000*mebibyte)
+		f.holdFor(model.InfoHash{2}, 4*mebibyte, evidence.HoldOwnTransfer)
+		f.deliverFinding(evidence.Finding{Version: evidence.Version2, Member: 1, InfoHash: model.InfoHash{1}, WindowStartMs: f.NowMs, Excused: old.bytes})
+		if own := f.byTorrent()[model.InfoHash{2}]; own.Credited != 0 || own.JudgedHeld != 4*mebibyte {
+			t.Errorf("after an excuse for bytes that %s, an own transfer has %+v", name, own)
+		}
+		f.wantReplay()
+	}
+}

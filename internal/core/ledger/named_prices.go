@@ -22,7 +22,7 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 				step.Cover.Released = found.released
 			}
 		}
-		if excused := h.excuseOfReleased(&step.Finding); excused != 0 {
+		if excused := h.excuseOfDeparted(&step.Finding, policy); excused != 0 {
 			step.Cover = cmp.Or(step.Cover, new(ruling.Cover))
 			step.Cover.Excused = excused
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/sealing"
 )
 
 // unreadMax is chosen. After so many failures in one Run the history is taken to be away, since each may cost a timeout.
@@ -20,11 +21,15 @@ type unread struct {
 }
 
 // due returns the windows that are due, apart from those that are known to wait.
-func (f *Finalizer) due(away *unread) (torrent.DueWindows, error) {
-	if away.err == nil {
+func (f *Finalizer) due(away *unread, onlyPart bool) (torrent.DueWindows, error) {
+	if away.err == nil && !onlyPart {
 		return torrent.Due.Call(f.Caller, f.Shard, &codec.Empty{})
 	}
-	return torrent.DueExcept.Call(f.Caller, f.Shard, &away.UnreadHistory)
+	request := sealing.DueRequest{Part: onlyPart}
+	if away.err != nil {
+		request.UnreadHistory = away.UnreadHistory
+	}
+	return torrent.DueExcept.Call(f.Caller, f.Shard, &request)
 }
 
 // readEarlier sums the recorded downloads for the windows that convert a scorer state of version 1, and returns the windows

@@ -27,6 +27,8 @@ type Finalizer struct {
 	Shard  fsm.Group
 	// Unauditable, if set, is directory.Directory's method of that name.
 	Unauditable func(model.InfoHash) bool
+	// Outages lasts from one Run to the next. Without it, windows wait for a member shard however long that is down.
+	Outages *Outages
 	// OnScored, if set, sees each window before its findings are proposed. It must keep neither its inputs nor its findings.
 	OnScored func(*evidence.Inputs, *evidence.Result)
 	// OnPage, if set, is called after each page of windows. A host may rest there.
@@ -45,10 +47,6 @@ type Finalizer struct {
 	Pause func()
 }
 
-// A part's size counts its members, and windowSize for each window. Both are chosen, so
-// that a replica applies a part's commands in a few milliseconds.
-const partSizeMax, windowSize = 768, 4
-
 // longPageBytes is the size of inputs from which a page is long. It takes
 // a swarm of about 10,000 active peers.
 const longPageBytes = 2 << 20
@@ -61,7 +59,7 @@ func (f *Finalizer) Run() error {
 	var away unread
 	var work workspace
 	work.scorer.Pause, work.scorer.LendsFindings = f.Pause, true
-	var due, part torrent.DueWindows
+	var due torrent.DueWindows
 	for {
 		overdue := f.Overdue != nil && f.Overdue()
 		inParts := !overdue && f.OnTime != nil && f.OnTime()
@@ -69,11 +67,9 @@ func (f *Finalizer) Run() error {
 		var sealErr, finishErr error
 		stages := []func(){
 			func() {
-				if len(due) == 0 {
-					due, sealErr = f.due(&away)
-				}
-				if part, due = cutPart(due, inParts); sealErr == nil {
-					sealErr = f.seal(part, priors, &away)
+				// The members are read just before their seal, or those who came meanwhile would lack their priors.
+				if due, sealErr = f.due(&away, inParts); sealErr == nil {
+					sealErr = f.seal(due, priors, &away)
 				}
 			},
 			func() { accepted, finishErr = f.finishSealed(&work, &failed) },
@@ -86,25 +82,13 @@ func (f *Finalizer) Run() error {
 		if err := cmp.Or(sealErr, finishErr); err != nil {
 			return err
 		}
-		if len(part)+accepted == 0 && len(failed.Skip) == skipped {
-			return cmp.Or(failed.err, away.err)
+		if len(due)+accepted == 0 && len(failed.Skip) == skipped {
+			return cmp.Or(failed.err, away.err, priors.missed)
 		}
 		if f.OnPage != nil {
 			f.OnPage()
 		}
 	}
-}
-
-// cutPart takes off the due windows that are sealed at once.
-func cutPart(due torrent.DueWindows, inParts bool) (part, rest torrent.DueWindows) {
-	if !inParts {
-		return due, nil
-	}
-	n := 0
-	for size := 0; n < len(due) && size < partSizeMax; n++ {
-		size += windowSize + len(due[n].Members)
-	}
-	return due[:n], due[n:]
 }
 
 // finishSealed scores a page of sealed windows, and returns how many chunks it proposed.

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -15,7 +17,7 @@ import (
 )
 
 // narrow hosts one torrent shard and, like a cluster, refuses a large command.
-// Its member shards are down.
+// Its member shards know nobody.
 type narrow struct {
 	shard fsm.StateMachine
 	nowMs int64
@@ -25,7 +27,7 @@ const commandBytesMax = 2 << 20
 
 func (n *narrow) Query(group fsm.Group, query []byte) ([]byte, error) {
 	if group.Kind() != fsm.KindTorrent {
-		return nil, fsm.ErrUnavailable
+		return append([]byte{fsm.ReplyOK}, codec.Encode(new(ledger.MemberIDs))...), nil // an empty list
 	}
 	return n.shard.Query(query), nil
 }

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -15,9 +16,6 @@ import (
 const (
 	// priorsPerQuery keeps a member shard's other reads waiting about a millisecond.
 	priorsPerQuery = 1024
-	// readsWhileDown is how many reads skip a member shard that did not answer. Each
-	// try of one that is down costs a timeout.
-	readsWhileDown = 256
 	// priorsBytesMax keeps a seal within the largest command that a cluster takes, or
 	// its window would never be final. It is room for about 300,000 members.
 	priorsBytesMax = 15 << 20
@@ -28,16 +26,18 @@ type priorReader struct {
 	caller   fsm.Caller
 	layout   fsm.Layout
 	together fsm.Together
-	downFor  []int // by member shard
+	outages  *Outages
 	merged   []evidence.Prior
+	// missed says why some priors were left out, if any were.
+	missed error
 }
 
 func newPriorReader(f *Finalizer) *priorReader {
-	return &priorReader{caller: f.Caller, layout: f.Layout, together: f.Together, downFor: make([]int, f.Layout.MemberShards)}
+	return &priorReader{caller: f.Caller, layout: f.Layout, together: f.Together, outages: f.Outages}
 }
 
-// read returns the members' priors in order of member. Members of a shard that does
-// not answer go without, and the scorer holds what their records could decide. The result lasts until the next read.
+// read returns the members' priors in order of member. It fails if a shard does not answer, so that the windows stay due.
+// Once that outage has lasted, the shard's members go without, and the scorer holds what their records could decide. The result lasts until the next read.
 func (r *priorReader) read(members []model.MemberID, turn uint64) ([]evidence.Prior, error) {
 	slices.Sort(members)
 	members = slices.Compact(members)
@@ -46,22 +46,30 @@ func (r *priorReader) read(members []model.MemberID, turn uint64) ([]evidence.Pr
 		i := r.layout.MemberGroup(member).Index()
 		byShard[i] = append(byShard[i], member)
 	}
-	found, failures := make([][]evidence.Prior, len(byShard)), make([]error, len(byShard))
-	var calls []func()
-	for i, shard := range r.layout.MemberGroups() {
-		if r.downFor[i] > 0 {
-			r.downFor[i]--
-		} else if len(byShard[i]) > 0 {
-			calls = append(calls, func() { found[i], failures[i] = r.readShard(shard, byShard[i]) })
+	shards := r.layout.MemberGroups()
+	for i, shard := range shards {
+		if r.outages.skips(shard) {
+			byShard[i] = nil
 		}
 	}
-	r.together.Do(calls...)
-	for i, err := range failures {
-		if errors.Is(err, fsm.ErrUnavailable) {
-			r.downFor[i] = readsWhileDown
+	found, failures := make([][]evidence.Prior, len(shards)), make([]error, len(shards))
+	asked := slices.DeleteFunc(shards, func(shard fsm.Group) bool { return len(byShard[shard.Index()]) == 0 })
+	_ = r.together.Each(asked, func(shard fsm.Group) error { // the failures are kept by shard
+		i := shard.Index()
+		found[i], failures[i] = r.readShard(shard, byShard[i])
+		return nil
+	})
+	var waiting error
+	for _, shard := range asked {
+		err := failures[shard.Index()]
+		if lasts := r.outages.note(shard, err); lasts && errors.Is(err, fsm.ErrUnavailable) {
+			r.missed = fmt.Errorf("windows are scored without the records of shard %v: %w", shard, err)
 		} else if err != nil {
-			return nil, err
+			waiting = fmt.Errorf("windows wait for the records of shard %v: %w", shard, err)
 		}
+	}
+	if waiting != nil {
+		return nil, waiting
 	}
 	priors := slices.Grow(r.merged[:0], len(members))
 	for _, member := range members {

@@ -44,7 +44,7 @@ func (s *site) stepsOf(shard fsm.Group) []func() {
 	return []func(){
 		func() { s.tick(shard) },
 		func() {
-			due, err := finalizer.due(new(unread))
+			due, err := finalizer.due(new(unread), false)
 			s.must(errors.Join(err, finalizer.seal(due, newPriorReader(&finalizer), new(unread))))
 		},
 		func() { s.must(finalizer.Run()) },

@@ -23,14 +23,14 @@ type Exchange struct {
 	UserAgent []byte     // the header's value, or nil
 	Host      uint32     // a hash of the header's value, or zero
 	From      netip.Addr // the client, behind any trusted proxy
-	Arrived   time.Time  // when the first byte was read
+	Arrived   time.Time  // when the request was read
 	Body      []byte     // empty; the handler appends the reply's body
 	Location  []byte     // empty; the handler appends a redirect's, which must be fit for a header
 	Mirrored  bool       // a proxy has sent this copy, and throws the reply away
 	// Surplus is set if the cores are too full for the request. The handler should refuse it as cheaply as it can, unless that loses data.
 	Surplus bool
-	// Delay is how long before Arrived the request was ready: its time in the kernel's
-	// queues, and for as long as the client had to hold it back for TLS.
+	// Delay is how long before Arrived the request was ready: its time in the kernel's queues
+	// and on a slow link, and for as long as the client had to hold it back for TLS.
 	Delay time.Duration
 	// ProxyFault says why From may be a proxy's address and not the client's.
 	ProxyFault ProxyFault

@@ -241,3 +241,19 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestARequestThatIsSentSlowlyArrivesOnceItIsWhole(t *testing.T) {
+	arrived := make(chan time.Time, 1)
+	s := listen(t, Config{}, func(x *Exchange) {
+		arrived <- x.Arrived
+		x.Finish(http.StatusOK)
+	})
+	c := dial(t, s, "GET /a HTTP/1.1\r\n", "Host: t\r\n")
+	wholeFrom := time.Now()
+	if _, err := io.WriteString(c, "\r\n"); err != nil {
+		t.Fatal(err)
+	}
+	if at := <-arrived; at.Before(wholeFrom) {
+		t.Errorf("it has arrived %s before its last line was sent", wholeFrom.Sub(at))
+	}
+}

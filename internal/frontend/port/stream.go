@@ -79,11 +79,16 @@ func (c *stream) readRequest(silence time.Duration) (bad *headError, ok bool) {
 	}
 	defer c.server.connections.stopWaiting(&c.waiter)
 	x := c.exchange
-	for {
+	for inParts := false; ; {
 		if complete, bad := c.server.parse(x); complete {
+			if inParts { // the client's own slowness is no wait of the node's
+				sending := time.Since(x.Arrived)
+				x.Arrived, x.Delay = x.Arrived.Add(sending), x.Delay+sending
+			}
 			return bad, true
 		}
 		first := len(x.in) == 0
+		inParts = !first
 		deadline := x.Arrived.Add(HeadTimeout)
 		if first {
 			deadline = time.Now().Add(silence)

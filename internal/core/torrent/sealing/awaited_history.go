@@ -19,10 +19,17 @@ type UnreadHistory struct {
 	All bool
 }
 
+// DueRequest asks for the windows that are due, apart from those that wait for some history.
+type DueRequest struct {
+	UnreadHistory
+	// Part asks for so few that their seals hold announces up only briefly.
+	Part bool
+}
+
 // Code implements codec.Value.
-func (u *UnreadHistory) Code(c *codec.Coder) {
-	codec.Slice(c, &u.Torrents)
-	codec.Bool(c, &u.All)
+func (r *DueRequest) Code(c *codec.Coder) {
+	codec.Slice(c, &r.Torrents)
+	codec.Flags(c, &r.All, &r.Part)
 }
 
 func (u *UnreadHistory) has(hash model.InfoHash) bool {

@@ -20,6 +20,8 @@ const (
 	pageWindowsMax = 256
 	dueBytesMax    = 256 << 10
 	sealedBytesMax = 1 << 20
+	// Those of a part are chosen, so that a replica applies its commands in a few milliseconds.
+	partWindowsMax, partBytesMax = 96, 48 << 10
 )
 
 // EachSealable calls f for the windows that can be sealed, until it returns false.
@@ -36,17 +38,21 @@ func (s *Sealer) Backlog(*codec.Empty) (Backlog, error) {
 }
 
 // Due implements the operation of that name.
-func (s *Sealer) Due(*codec.Empty) func() DueWindows { return s.DueExcept(new(UnreadHistory)) }
+func (s *Sealer) Due(*codec.Empty) func() DueWindows { return s.DueExcept(new(DueRequest)) }
 
 // DueExcept implements the operation of that name.
-func (s *Sealer) DueExcept(unread *UnreadHistory) func() DueWindows {
+func (s *Sealer) DueExcept(r *DueRequest) func() DueWindows {
+	windowsMax, bytesMax := pageWindowsMax, dueBytesMax
+	if r.Part {
+		windowsMax, bytesMax = partWindowsMax, partBytesMax
+	}
 	var windows DueWindows
 	var drafts []*window.Draft
 	size, packs := 0, s.Policy.Follows(model.PackedPriors) && s.Policy.CompactHistory
 	s.EachSealable(func(sw *swarms.Swarm, period model.Period) bool {
 		draft := sw.Buffer.Draft(period, &s.Clock, &s.Policy)
 		due := DueWindow{ID: window.ID{InfoHash: sw.Hash, StartMs: period.FromMs}, AwaitsHistory: s.awaitsHistory(draft), Packs: packs}
-		if due.AwaitsHistory && unread.has(sw.Hash) {
+		if due.AwaitsHistory && r.has(sw.Hash) {
 			return true
 		}
 		if s.Policy.Follows(model.LeaversRecords) {
@@ -54,7 +60,7 @@ func (s *Sealer) DueExcept(unread *UnreadHistory) func() DueWindows {
 		}
 		windows, drafts = append(windows, due), append(drafts, draft)
 		size += draft.Bytes()
-		return len(windows) < pageWindowsMax && size < dueBytesMax
+		return len(windows) < windowsMax && size < bytesMax
 	})
 	return func() DueWindows {
 		var scorer score.Scorer
