@@ -98,6 +98,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: 'Scoring or delivery panics for some shard. The log of its leader has the stack.'}
 
+      - alert: LanternholdStepKeepsFailing
+        expr: max(lanternhold_pipeline_failing_steps) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: 'Scoring, delivery or housekeeping keeps failing for some shard. "lanternhold cluster status" names the step and the cause.'}
+
       - alert: LanternholdNodeDown
         expr: up{job="lanternhold"} == 0
         for: 2m

@@ -44,13 +44,12 @@ func (s *Service) RunCensus(ctx context.Context) {
 			census = Census{}
 			continue
 		}
-		err := census.Take(s, func(read int) bool {
-			peers += read
-			return sleep.For(ctx, time.Duration(read)*censusPausePerPeer)
+		_ = s.Upkeep.Steps.Run(fsm.Directory, "census of peers", func() error { // the log and the status have it
+			return census.Take(s, func(read int) bool {
+				peers += read
+				return sleep.For(ctx, time.Duration(read)*censusPausePerPeer)
+			})
 		})
-		if err != nil && !errors.Is(err, fsm.ErrUnavailable) {
-			s.Logger.Warn("the census of peers failed", "error", err)
-		}
 	}
 }
 

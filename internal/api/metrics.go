@@ -34,6 +34,7 @@ var alertMetrics = []string{
 	"lanternhold_memory_admission",
 	"lanternhold_memory_budget_bytes",
 	"lanternhold_memory_needed_bytes",
+	"lanternhold_pipeline_failing_steps",
 	"lanternhold_pipeline_panics_total",
 	"lanternhold_token_expiry_timestamp_seconds",
 	"lanternhold_torrents_without_files",

@@ -37,21 +37,18 @@ func (s *Service) Run(ctx context.Context) {
 	repairPolls := time.Tick(repairPoll)
 	var convictions ledger.Count
 	for {
-		step := s.Round
+		name, step := "automatic actions", s.Round
 		select {
 		case <-ctx.Done():
 			return
 		case <-rounds:
 		case <-repairPolls:
-			step = s.NoteRepairs
+			name, step = "repairs", s.NoteRepairs
 		case <-polls:
-			step = func() error { return s.watchman().WatchConvictions(&convictions) }
+			name, step = "spikes", func() error { return s.watchman().WatchConvictions(&convictions) }
 		}
-		if !s.Cluster.Leads(fsm.Directory) {
-			continue
-		}
-		if err := step(); err != nil && !errors.Is(err, fsm.ErrUnavailable) {
-			s.Logger.Warn("the round of automatic actions failed", "error", err)
+		if s.Cluster.Leads(fsm.Directory) {
+			_ = s.Upkeep.Steps.Run(fsm.Directory, name, step) // the log and the status have it
 		}
 	}
 }

@@ -116,7 +116,7 @@ func New(config Config) *Service {
 	s := &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
 		lastCounts: make(watchman.Counts, config.Layout().MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map),
 		erasedThrough: new(atomic.Uint64), repairs: new(repairWatch), bodies: newBodyClasses(config.BudgetBytes)}
-	s.Upkeep, s.reports = new(upkeep.Memory), &report.Maker{Make: s.makeReport}
+	s.Upkeep, s.reports = &upkeep.Memory{Steps: upkeep.Steps{Logger: s.Logger}}, &report.Maker{Make: s.makeReport}
 	return s
 }
 

@@ -42,7 +42,8 @@ func (s *Service) deliverWebhooks(ctx context.Context) {
 		if _, running := busy.LoadOrStore(name, true); !running {
 			senders.Go(func() {
 				defer busy.Delete(name)
-				job(ctx, name)
+				// A job reports its own failures, which are the receiver's. This only guards against a panic.
+				_ = s.Upkeep.Steps.Run(fsm.Directory, "webhooks", func() error { job(ctx, name); return nil })
 			})
 		}
 	}

@@ -40,7 +40,7 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 	courier.BringPolicy(n.layout(), n.directory.Policy)
 	d := dispatcher{
 		courier: courier, destinations: n.layout().MemberShards, period: n.period, hurried: &caller.hurried, recycle: courier.Recycle,
-		report: func(step string, err error) { n.report(shard, step, err) },
+		step: func(name string, run func() error) error { return n.service.Upkeep.Steps.Run(shard, name, run) },
 	}
 	d.run(ctx, queued)
 }
@@ -69,7 +69,8 @@ type dispatcher struct {
 	}
 	destinations int
 	period       func() time.Duration
-	report       func(step string, err error)
+	// step is upkeep.Steps.Run for the shard.
+	step func(name string, run func() error) error
 	// recycle, if set, is given each delivery that has ended.
 	recycle func(*outbox.Delivery)
 	// hurried is set while the batches follow each other without waiting for a tick.
@@ -99,7 +100,6 @@ func (d *dispatcher) run(ctx context.Context, queued signal) {
 		if delete(busy, o.Destination); d.recycle != nil {
 			d.recycle(o.Delivery)
 		}
-		d.report("deliver", o.err)
 		late := !reached[o.Destination]
 		if reached[o.Destination] = o.err == nil; o.err != nil {
 			return
@@ -129,8 +129,11 @@ func (d *dispatcher) run(ctx context.Context, queued signal) {
 		}
 		d.hurried.Store(hurried || len(busy) > 0)
 		collectedAt := time.Now()
-		deliveries, err := d.courier.Collect()
-		d.report("collect", err)
+		var deliveries torrent.Deliveries
+		_ = d.step("collect", func() (err error) { // the next tick tries again
+			deliveries, err = d.courier.Collect()
+			return err
+		})
 		for i := range deliveries {
 			next, wait := &deliveries[i], max(0, time.Until(nextAt))
 			if busy[next.Destination] {
@@ -140,7 +143,11 @@ func (d *dispatcher) run(ctx context.Context, queued signal) {
 			go func() {
 				sleep.For(ctx, wait)
 				yield.AfterCollection()
-				cursor, err := d.courier.Deliver(next)
+				var cursor outbox.Cursor
+				err := d.step("deliver to "+next.Destination.String(), func() (err error) {
+					cursor, err = d.courier.Deliver(next)
+					return err
+				})
 				outcomes <- delivered{next, collectedAt, cursor, err}
 			}()
 		}

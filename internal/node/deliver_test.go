@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/upkeep"
 )
 
 const testDestinations = 4
@@ -52,7 +53,7 @@ func TestOnlyQuickDeliveriesWaitForATick(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()
 			courier, queued := &slowCourier{trip: c.trip}, make(signal, 1)
-			d := dispatcher{courier, testDestinations, func() time.Duration { return time.Second }, func(string, error) {}, nil, new(atomic.Bool)}
+			d := dispatcher{courier, testDestinations, func() time.Duration { return time.Second }, runStep, nil, new(atomic.Bool)}
 			var running sync.WaitGroup
 			running.Go(func() { d.run(ctx, queued) })
 			for queued.raiseIf(true); sleep.For(ctx, c.tick); {
@@ -67,4 +68,48 @@ func TestOnlyQuickDeliveriesWaitForATick(t *testing.T) {
 			time.Sleep(c.trip) // for the last deliveries
 		})
 	}
+}
+
+func runStep(name string, run func() error) error {
+	return new(upkeep.Steps).Run(fsm.Directory, name, run)
+}
+
+// panickingCourier breaks at its first call of each kind.
+type panickingCourier struct {
+	slowCourier
+	collected, delivered atomic.Bool
+}
+
+func (c *panickingCourier) Collect() (torrent.Deliveries, error) {
+	if !c.collected.Swap(true) {
+		panic("collecting")
+	}
+	return c.slowCourier.Collect()
+}
+
+func (c *panickingCourier) Deliver(d *outbox.Delivery) (outbox.Cursor, error) {
+	if !c.delivered.Swap(true) {
+		panic("delivering")
+	}
+	return c.slowCourier.Deliver(d)
+}
+
+func TestDeliveriesGoOnAfterAPanic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+		defer stop()
+		courier, queued := new(panickingCourier), make(signal, 1)
+		d := dispatcher{courier, testDestinations, func() time.Duration { return time.Second }, runStep, nil, new(atomic.Bool)}
+		var running sync.WaitGroup
+		running.Go(func() { d.run(ctx, queued) })
+		for sleep.For(ctx, time.Second) {
+			queued.raiseIf(true)
+		}
+		running.Wait()
+		for i := range courier.confirmed {
+			if courier.confirmed[i].Load() == 0 {
+				t.Errorf("member shard %d has got nothing", i)
+			}
+		}
+	})
 }

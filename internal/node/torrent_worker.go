@@ -50,13 +50,13 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 	running.Go(func() {
 		outages := &pipeline.Outages{NowMs: func() int64 { return time.Now().UnixMilli() }}
 		for due.await(ctx) {
-			n.report(shard, "finalize", panics.Guard(func() error { return n.finalize(ctx, shard, outages) }))
+			n.try(shard, "finalize", func() error { return n.finalize(ctx, shard, outages) })
 			queued.raiseIf(true)
 		}
 	})
 	running.Go(func() {
 		for spent.await(ctx) {
-			n.report(shard, "tokens", pipeline.EndSpentTokens(n.cluster, shard))
+			n.try(shard, "tokens", func() error { return pipeline.EndSpentTokens(n.cluster, shard) })
 		}
 	})
 	running.Go(func() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
-	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,9 +21,6 @@ import (
 // startWorkers runs the pipeline's steps for whichever groups this node leads.
 // Leading only spares the others the work; no step relies on it to be right.
 func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
-	n.panicked = prometheus.NewCounter(prometheus.CounterOpts{
-		Name: "lanternhold_pipeline_panics_total", Help: "Steps of the pipeline that ended in a panic, and are tried again.",
-	})
 	running.Go(func() { n.whileLeading(ctx, fsm.Directory, "raise level", n.period, n.raiseLevel) })
 	running.Go(func() { n.startTorrentWorkers(ctx, running) })
 	housekeeper := pipeline.Housekeeper{Caller: n.cluster, Layout: n.layout, Admits: n.admitsAll, Together: panics.Together}
@@ -56,7 +52,11 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { n.service.Run(ctx) })
 	running.Go(func() { n.service.RunCensus(ctx) })
 	running.Go(func() { n.service.Outboxes.Run(ctx) })
-	n.metrics.MustRegister(shardCollector{n}, witnessCollector{n}, &staffCollector{node: n}, n.panicked)
+	n.metrics.MustRegister(shardCollector{n}, witnessCollector{n}, &staffCollector{node: n}, prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "lanternhold_pipeline_panics_total", Help: "Steps of the pipeline that ended in a panic, and are tried again.",
+	}, func() float64 { return float64(n.service.Upkeep.Steps.Panics()) }), prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lanternhold_pipeline_failing_steps", Help: "Steps of the pipeline that have failed on this node at every try for a minute.",
+	}, func() float64 { return float64(len(n.service.Upkeep.Steps.Lasting())) }))
 }
 
 // admitsAll reports whether the directory has a majority, and tells no member to try again.
@@ -90,7 +90,7 @@ func (n *node) period() time.Duration {
 func (n *node) whileLeading(ctx context.Context, group fsm.Group, name string, period func() time.Duration, step func() error) {
 	repeat(ctx, period, func() {
 		if n.cluster.Leads(group) {
-			n.report(group, name, panics.Guard(step))
+			n.try(group, name, step)
 		}
 	})
 }
@@ -107,21 +107,9 @@ func repeat(ctx context.Context, period func() time.Duration, f func()) {
 	}
 }
 
-// report logs a failed step, which the next period tries again.
-func (n *node) report(group fsm.Group, step string, err error) {
-	if err == nil {
-		return
-	}
-	if recovered, isPanic := errors.AsType[*panics.Error](err); isPanic {
-		n.panicked.Inc()
-		n.logger.Error("a pipeline step failed", "shard", group.String(), "step", step, "error", err, "stack", recovered.Stack)
-		return
-	}
-	level := slog.LevelError
-	if errors.Is(err, fsm.ErrUnavailable) {
-		level = slog.LevelDebug
-	}
-	n.logger.Log(context.Background(), level, "a pipeline step failed", "shard", group.String(), "step", step, "error", err)
+// try runs a step that its worker will try again.
+func (n *node) try(group fsm.Group, name string, step func() error) {
+	_ = n.service.Upkeep.Steps.Run(group, name, step) // the log and the status have it
 }
 
 // raiseLevel switches the rules to the feature level that the nodes have reached.

@@ -9,8 +9,9 @@ import (
 type Memory struct {
 	// Ask puts the question to every node's Answer, and reports whether all have answered.
 	Ask func(question []byte) (answers [][]byte, complete bool)
-	// Describe fills in all but the bridge's note.
+	// Describe fills in all but the bridge's note and the failures.
 	Describe func(*Node)
+	Steps    Steps
 
 	note atomic.Pointer[BridgeNote]
 }
@@ -20,7 +21,7 @@ func (m *Memory) NoteBridge(note *BridgeNote) { m.note.Store(note) }
 
 // Answer is this node's.
 func (m *Memory) Answer() ([]byte, error) {
-	own := Node{Bridge: m.note.Load()}
+	own := Node{Bridge: m.note.Load(), Failures: m.Steps.Lasting()}
 	if m.Describe != nil {
 		m.Describe(&own)
 	}

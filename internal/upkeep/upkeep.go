@@ -1,5 +1,5 @@
 // Package upkeep gathers what each node knows only in its own memory, and an operator must not miss:
-// its certificates, the backups that it has served, and what a bridge has told it. None of it is replicated,
+// its certificates, the backups that it has served, the steps that keep failing, and what a bridge has told it. None of it is replicated,
 // since whoever told it tells it again, so the overview is a merge of the answers of the nodes that are up.
 package upkeep
 
@@ -30,6 +30,7 @@ type Node struct {
 	Certificates []Certificate    `json:"certificates"`
 	Backups      Backups          `json:"backups"`
 	Bridge       *BridgeNote      `json:"bridge"`
+	Failures     []Failure        `json:"failures,omitempty"`
 }
 
 // Certificate is the one that a port serves.
@@ -114,12 +115,31 @@ func (a Answers) Overview(torrentsWithoutFiles int, nowMs int64) Overview {
 	if note := a.LatestNote(); nowMs-note.AtMs < note.LastsMs {
 		o.Warnings = note.Warnings
 	}
-	o.Warnings = slices.Concat(o.Warnings, certificateWarnings(o.Certificates, nowMs), o.Backups.warnings(a.Complete && len(a.Nodes) == 1, nowMs))
+	o.Warnings = slices.Concat(a.failureWarnings(), o.Warnings, certificateWarnings(o.Certificates, nowMs), o.Backups.warnings(a.Complete && len(a.Nodes) == 1, nowMs))
 	if torrentsWithoutFiles > 0 {
 		o.Warnings = append(o.Warnings, fmt.Sprintf("Torrents without their file: %d. No witness can audit their members. "+
 			"Check the bridge's --torrents and its log, or import the files.", torrentsWithoutFiles))
 	}
 	return o
+}
+
+// failuresShownMax keeps the status short while a dead shard fails a step of every other.
+const failuresShownMax = 5
+
+func (a Answers) failureWarnings() (warnings []string) {
+	var all []Failure
+	for _, node := range a.Nodes {
+		all = append(all, node.Failures...)
+	}
+	slices.SortFunc(all, byAge)
+	for _, f := range all[:min(len(all), failuresShownMax)] {
+		cause, _, _ := strings.Cut(f.Error, "\n")
+		warnings = append(warnings, fmt.Sprintf("The step %q of shard %s has failed since %s: %s", f.Step, f.Shard, Time(f.SinceMs), cause))
+	}
+	if more := len(all) - failuresShownMax; more > 0 {
+		warnings = append(warnings, fmt.Sprintf("Further steps that keep failing: %d. The nodes' logs name them.", more))
+	}
+	return warnings
 }
 
 // certificateWarnings leaves out those that have expired, which the status's repairs have. It says each thing once.

@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 )
@@ -18,6 +19,13 @@ const (
 
 // ErrNoMemory ends a command that would have grown the state of a node near its memory budget. It has changed nothing.
 var ErrNoMemory = fmt.Errorf("%w: a node is near its memory budget", ErrUnavailable)
+
+// ErrFailed is a machine's own failure, such as damaged data or a broken invariant. Its caller tries again as for any ErrUnavailable,
+// since nothing may be lost, but waiting alone will not mend it.
+var ErrFailed = fmt.Errorf("%w: %s", ErrUnavailable, failedMark)
+
+// failedMark begins the message of its reply.
+const failedMark = "the shard has failed"
 
 // RefusalKind says why a request will never succeed as it stands.
 type RefusalKind uint8
@@ -44,7 +52,7 @@ func Refuse(kind RefusalKind, format string, args ...any) error {
 }
 
 // AppendError appends the reply that carries err. An error other than a
-// *Refusal, such as a failed archive read, reaches the caller as ErrUnavailable.
+// *Refusal, such as a failed archive read, reaches the caller as ErrUnavailable, and as ErrFailed unless it was that already.
 func AppendError(dst []byte, err error) []byte {
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		return append(append(dst, byte(refusal.Kind)), refusal.Message...)
@@ -55,7 +63,10 @@ func AppendError(dst []byte, err error) []byte {
 	if errors.Is(err, ErrNoMemory) {
 		return append(dst, replyNoMemory)
 	}
-	return append(append(dst, replyUnavailable), err.Error()...)
+	if dst = append(dst, replyUnavailable); !errors.Is(err, ErrUnavailable) {
+		dst = append(dst, failedMark+": "...)
+	}
+	return append(dst, err.Error()...)
 }
 
 // OpenReply returns a reply's encoded result, or the error that it carries.
@@ -69,6 +80,8 @@ func OpenReply(reply []byte) ([]byte, error) {
 		return nil, ErrMoved
 	case reply[0] == replyNoMemory:
 		return nil, ErrNoMemory
+	case reply[0] == replyUnavailable && bytes.HasPrefix(reply[1:], []byte(failedMark)):
+		return nil, fmt.Errorf("%w%s", ErrFailed, reply[1+len(failedMark):])
 	case reply[0] == replyUnavailable || reply[0] == replyUnsupported:
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, reply[1:])
 	}
