@@ -11,7 +11,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error)) {
@@ -28,17 +27,15 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 	})
 }
 
-// sendStored sends the file as it lies, unless the receiver may be of an earlier release, or the file is of feature level 1.
+// sendStored sends the file as it lies, unless it is of feature level 1.
 func (s *snapshots) sendStored(to roster.NodeID, request transfer.Request) error {
-	if s.mesh.Level().Follows(model.SnapshotFilesAreSent) {
-		request.Purpose = transfer.SnapshotFile
-		if err := s.store.LendSnapshot(request.Group, request.Index, func(file *io.SectionReader) error {
-			return s.transferWith(to, request, func(conn *transfer.Conn) error {
-				return conn.SendSnapshotFile(s.groups[request.Group].archive, file)
-			})
-		}); !errors.Is(err, disk.ErrNotQuick) {
-			return err
-		}
+	request.Purpose = transfer.SnapshotFile
+	if err := s.store.LendSnapshot(request.Group, request.Index, func(file *io.SectionReader) error {
+		return s.transferWith(to, request, func(conn *transfer.Conn) error {
+			return conn.SendSnapshotFile(s.groups[request.Group].archive, file)
+		})
+	}); !errors.Is(err, disk.ErrNotQuick) {
+		return err
 	}
 	request.Purpose = transfer.Snapshot
 	return s.store.UseSnapshot(request.Group, request.Index, func(snapshot io.Reader, length int) error {

@@ -47,9 +47,9 @@ func (m ballasted) Restore(snapshot []byte) error {
 	return m.StateMachine.Restore(rest)
 }
 
-// atEachWayOfSending runs a test under load, once with packed snapshots and once with their files.
-func atEachWayOfSending(t *testing.T, prepare func(*rig), test func(*testing.T, *load)) {
-	for _, level := range []model.Level{model.Level5, model.Level6} {
+// atEachLevel runs a test under load, at each feature level that can serve.
+func atEachLevel(t *testing.T, prepare func(*rig), test func(*testing.T, *load)) {
+	for _, level := range []model.Level{model.LevelMin, model.LevelMax} {
 		t.Run(fmt.Sprint("level", level), func(t *testing.T) {
 			virtual.Run(t, func(t *testing.T) {
 				r := newRig(t)
@@ -214,7 +214,7 @@ func (s *saboteur) plague(l *load, streams int32) {
 // sufferAtEachWayOfSending slows the load if the mishap makes transfers wait, or minutes of that would take minutes of load.
 func sufferAtEachWayOfSending(t *testing.T, pause time.Duration, fatal bool, mishap mishap) {
 	s := &saboteur{random: rand.New(rand.NewPCG(1, 2)), mishap: mishap}
-	atEachWayOfSending(t, s.watch, func(t *testing.T, l *load) {
+	atEachLevel(t, s.watch, func(t *testing.T, l *load) {
 		l.pause.Store(int64(pause))
 		s.plague(l, 12)
 		l.pause.Store(0)
@@ -258,7 +258,7 @@ func TestATransferSurvivesTheDeathOfEitherEnd(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	s := &saboteur{random: rand.New(rand.NewPCG(3, 4))}
 	s.mishap = func(_ *unluckyConn, rest []byte) []byte { time.Sleep(time.Second); return rest }
-	atEachWayOfSending(t, s.watch, func(_ *testing.T, l *load) {
+	atEachLevel(t, s.watch, func(_ *testing.T, l *load) {
 		l.pause.Store(int64(100 * time.Millisecond))
 		for round := range 6 {
 			l.kill(2)
@@ -279,7 +279,7 @@ func TestATransferSurvivesTheDeathOfEitherEnd(t *testing.T) {
 // The note is none, so Raft never hears of these. The files and the history behind them arrive all the same.
 func TestRepeatedAndOutdatedTransfersChangeNothing(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	atEachWayOfSending(t, func(*rig) {}, func(t *testing.T, l *load) {
+	atEachLevel(t, func(*rig) {}, func(t *testing.T, l *load) {
 		var arrived atomic.Int32
 		for round := range 6 {
 			if round == 4 {
@@ -322,7 +322,7 @@ func (r *rig) latestSnapshot(i int, group fsm.Group) (latest uint64) {
 // The damage lies far into each file, so it is found only once the transfer has begun.
 func TestADamagedSnapshotIsNotPassedOnAndItsSenderMakesAnother(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	atEachWayOfSending(t, func(*rig) {}, func(t *testing.T, l *load) {
+	atEachLevel(t, func(*rig) {}, func(t *testing.T, l *load) {
 		l.stop()
 		l.kill(2)
 		group := testLayout.Groups()[2]
@@ -348,7 +348,7 @@ func TestADamagedSnapshotIsNotPassedOnAndItsSenderMakesAnother(t *testing.T) {
 func TestADiskThatFillsDuringATransferIsOnlyFull(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	files := newFillable(".snap", syscall.ENOSPC)
-	atEachWayOfSending(t, func(r *rig) { r.configs[2].files = files }, func(_ *testing.T, l *load) {
+	atEachLevel(t, func(r *rig) { r.configs[2].files = files }, func(_ *testing.T, l *load) {
 		l.pause.Store(int64(100 * time.Millisecond))
 		l.kill(2)
 		l.wipeAndStart(2)

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A child's Machine inherits its state in memory, and its first snapshot is saved meanwhile. The child need not wait
@@ -31,7 +30,7 @@ func (g *group) unsaved() bool { return g.replica != nil && g.replica.unsaved() 
 
 // mayLendLog reports whether a restart would apply the split at that entry again.
 func (r *replica) mayLendLog(splitAt uint64) bool {
-	return r.host.config.Level.Follows(model.ChildServesAtOnce) && r.state.Snapshot.Index < splitAt && !r.damaged && !r.unsaved()
+	return r.state.Snapshot.Index < splitAt && !r.damaged && !r.unsaved()
 }
 
 // startChild makes this node's replica of a child. It starts at once if first has a SplitAt, and otherwise once it is saved.

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A leader refuses reads while this many batches, or bytes of them, are unanswered.
@@ -27,7 +26,7 @@ type read struct {
 	voter ID
 }
 
-// votersRead is a request with its Voter, from feature level 6.
+// votersRead is a request with its Voter.
 //
 // A round of heartbeats shows that a majority had no later term at some time after a read began. The asking
 // node can say that of its own replica as it sends the read. Of three voters, that one and the leader are a majority.
@@ -43,7 +42,7 @@ func (r *votersRead) Code(c *codec.Coder) {
 // withVoter returns the form in which to send a request.
 func (h *Host) withVoter(g *group, out *request) item {
 	r, isRead := g.replica, out.Kind == Query || out.Kind == Barrier
-	if !isRead || r == nil || r.trust() != Current || r.state.Term != out.Term || !h.config.Level.Follows(model.ReadsNameTheirVoter) {
+	if !isRead || r == nil || r.trust() != Current || r.state.Term != out.Term {
 		return out
 	}
 	out.Voter = r.state.ID

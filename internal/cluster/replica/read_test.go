@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // readAndFallSilent has a follower send a read, after which only the leader sends anything.
@@ -21,15 +20,12 @@ func (c *testCluster) readAndFallSilent(leader, follower *testNode) *outcomes {
 	return &got
 }
 
-func TestAVotersReadTakesOneFrameEachWayFromLevel6(t *testing.T) {
-	for level, wantAtOnce := range map[model.Level]int{model.Level5: 0, model.Level6: 1} {
-		c := newTestCluster(t, 1)
-		leader, follower := c.roles()
-		follower.config.Level = level
-		got := c.readAndFallSilent(leader, follower)
-		if c.run(time.Millisecond, time.Millisecond); got.served != wantAtOnce {
-			t.Errorf("at level %d, with no more frames to the leader, got %+v", level, got)
-		}
+func TestAVotersReadTakesOneFrameEachWay(t *testing.T) {
+	c := newTestCluster(t, 1)
+	leader, follower := c.roles()
+	got := c.readAndFallSilent(leader, follower)
+	if c.run(time.Millisecond, time.Millisecond); got.served != 1 {
+		t.Errorf("with no more frames to the leader, got %+v", got)
 	}
 }
 

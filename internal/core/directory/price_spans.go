@@ -30,7 +30,7 @@ func (s *PriceSpan) Mistaken() bool { return s.Given < s.Meant.Least || s.Given 
 // PriceSpans is oldest first, and covers the request's Around.
 type PriceSpans = codec.List[PriceSpan, *PriceSpan]
 
-// ReadPriceSpans returns the PriceSpans of each pair. Only builds with feature level 5 know it.
+// ReadPriceSpans returns the PriceSpans of each pair.
 var ReadPriceSpans = fsm.Query(64, func(d *Directory, r *PriceRequest) (list codec.List[PriceSpans, *PriceSpans], _ error) {
 	if len(r.Pairs) > SubjectsPageMax {
 		return nil, fsm.Refuse(fsm.Invalid, "more than %d pairs are asked for", SubjectsPageMax)

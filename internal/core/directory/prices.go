@@ -111,7 +111,7 @@ func (p *Percents) Code(c *codec.Coder) {
 	codec.SliceOf(c, (*[]model.Percent)(p), codec.Uint[model.Percent])
 }
 
-// ReadLowestCharges returns each pair's lowest multiplier of download in the request's Around. Only builds with feature level 5 know it.
+// ReadLowestCharges returns each pair's lowest multiplier of download in the request's Around.
 var ReadLowestCharges = fsm.Query(63, func(d *Directory, r *PriceRequest) (lowest Percents, _ error) {
 	if len(r.Pairs) > SubjectsPageMax {
 		return nil, fsm.Refuse(fsm.Invalid, "more than %d pairs are asked for", SubjectsPageMax)

@@ -163,7 +163,7 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 	}
 }
 
-// ReadCursors returns this shard's cursor for each torrent shard. Only builds with feature level 4 know it.
+// ReadCursors returns this shard's cursor for each torrent shard.
 var ReadCursors = fsm.Query(127, func(s *Shard, _ *codec.Empty) (outbox.Seqs, error) { return s.allCursors(), nil })
 
 func (s *Shard) allCursors() (cursors outbox.Seqs) {

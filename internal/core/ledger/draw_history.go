@@ -53,7 +53,7 @@ func (e *DrawEvent) Code(c *codec.Coder) {
 // DrawEvents is DrawHistory's reply. The history ends with an empty one.
 type DrawEvents = codec.List[DrawEvent, *DrawEvent]
 
-// DrawHistory pages through the events of storage audits. Only builds with feature level 4 know it.
+// DrawHistory pages through the events of storage audits.
 var DrawHistory = fsm.Query(151, func(s *Shard, r *DrawHistoryRequest) (page DrawEvents, _ error) {
 	through := r.Member
 	if r.Onward {

@@ -221,7 +221,7 @@ func (d *DueDraws) Code(c *codec.Coder) {
 	codec.Flags(c, &d.Begun, &d.More)
 }
 
-// ReadDueDraws lists the draws that need a try, and says what tries have lately spent. Only builds with feature level 4 know it.
+// ReadDueDraws lists the draws that need a try, and says what tries have lately spent.
 var ReadDueDraws = fsm.LongQuery(150, func(s *Shard, r *DueDrawsRequest) func() DueDraws {
 	due := DueDraws{Begun: s.draws.begun()}
 	due.SpentBytes, _ = s.draws.faded(r.NowMs, s.policy().IntervalMs)

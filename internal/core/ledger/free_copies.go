@@ -256,7 +256,7 @@ var loadFreeRows = fsm.Command(126, func(s *Shard, at fsm.Stamp, read *freeRows)
 var ErrFreeCopiesUnreadable = errors.New("the member shard's history has a gap")
 
 // Prepare loads the rows that a member shard needs for a batch. If it cannot read them and
-// assumeFull is set, it takes them to be at the cap. Only builds with feature level 4 know its calls.
+// assumeFull is set, it takes them to be at the cap.
 func Prepare(caller fsm.Caller, shard fsm.Group, batch *outbox.Batch, assumeFull bool) error {
 	var all freeRows
 	for pairs := freePairsOf(batch.Findings); len(all.pairs) < len(pairs); {

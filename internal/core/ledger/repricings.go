@@ -301,7 +301,7 @@ func (s *Shard) isDue(member model.MemberID, left Remainder) bool {
 	return left.Mark != 0 || s.holdsSince(member, left.Windows.FromMs).BytesIn(left.Windows) != left.Withheld
 }
 
-// ListLateRepricings returns the repricings that have such members. Only builds with feature level 6 know it.
+// ListLateRepricings returns the repricings that have such members.
 var ListLateRepricings = fsm.Query(244, func(s *Shard, _ *codec.Empty) (list codec.List[Repricing, *Repricing], _ error) {
 	for _, r := range s.repricings.standing {
 		for member, left := range r.remainders {

@@ -80,9 +80,6 @@ var listSummaries = fsm.Query(190, func(s *Shard, request *summariesRequest) (pa
 			summary, made = account.Summary(), made+1
 			t.summaries[r.member] = summary
 		}
-		if !s.policy().Follows(model.UnbackedCases) {
-			summary.Unbacked = 0 // an earlier release could not read it
-		}
 		if seen++; !request.ruledOnly || summary.hasRuling() {
 			page.Items = append(page.Items, summary)
 		}

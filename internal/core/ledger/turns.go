@@ -97,7 +97,7 @@ func (t *Turn) Code(c *codec.Coder) {
 	codec.Uint(c, &t.page)
 }
 
-// NextTurn reads the inbox. Only builds with feature level 5 know it.
+// NextTurn reads the inbox.
 var NextTurn = fsm.Query(215, func(s *Shard, _ *codec.Empty) (Turn, error) {
 	if s.inbox.len() == 0 {
 		return Turn{}, nil
@@ -143,7 +143,7 @@ func (j *Judged) Code(c *codec.Coder) {
 	j.Cursors.Code(c)
 }
 
-// ReadJudged is for the windows that began by a period's end. Only builds with feature level 5 know it.
+// ReadJudged is for the windows that began by a period's end.
 var ReadJudged = fsm.Query(219, func(s *Shard, period *model.Period) (Judged, error) {
 	return Judged{s.inbox.hasThrough(period.ToMs), s.allCursors()}, nil
 })

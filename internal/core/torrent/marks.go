@@ -7,5 +7,4 @@ import (
 )
 
 // ReadMarks returns the cursor at which each member shard has all that this shard has counted so far.
-// Only builds with feature level 4 know it.
 var ReadMarks = fsm.Query(125, func(s *Shard, _ *codec.Empty) (outbox.Seqs, error) { return s.outbox.Marks(), nil })

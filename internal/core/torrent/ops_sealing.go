@@ -14,7 +14,7 @@ var DueExcept = fsm.LongQuery(110, longQuery((*sealing.Sealer).DueExcept)).Since
 var NoteOverload = fsm.Command(162, command((*sealing.Sealer).NoteOverload)).Since(model.Level(model.NotedOverloads))
 
 // OwesFindings reports whether the member shard may yet get findings of those windows. One that waits
-// for a witness's report is not among them. Only builds with feature level 5 know it.
+// for a witness's report is not among them.
 var OwesFindings = fsm.Query(215, query((*sealing.Sealer).OwesFindings))
 
 // ReadScorerState lets staff be told why a swarm still holds bytes.
