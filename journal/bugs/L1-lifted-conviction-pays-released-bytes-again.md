@@ -6,7 +6,7 @@
 
 **Cause.** The ledger told the judge of forfeited bytes and of bytes that staff or the observing stage had paid in one sum. The judge took late backing of any of them for that of forfeited bytes, and owed it.
 
-**Fix.** Under `NamedDenials` the paid part has a number of its own, `Cover.Released`, and the observing stage's payments have the fate of released bytes.
+**Fix.** Under `NamedDenials` the paid part has a number of its own, `Cover.Released`, and the observing stage's payments have a fate of their own.
 
 **Cost.** None.
 

@@ -103,7 +103,7 @@ func (h *holds) believe(host model.HostID) (denied ruling.Denied) {
 	}
 	for _, lots := range h.departed.byTorrent {
 		for _, l := range lots {
-			if l.fate == released { // a denial without a name may be of these
+			if l.fate == released || l.fate == observed { // a denial without a name may be of these
 				denied.Named = model.Add(denied.Named, l.bytes)
 			}
 		}
@@ -137,7 +137,7 @@ func (h *holds) believeOn(hash model.InfoHash, m *match, held, lost *book, denie
 		denied.Held += l.bytes - held.back(slices.Values(held.ofWindow(hash, l.windowMs)), l.bytes)
 	}
 	// Below level 7 the observing stage's payments have the fate of forfeited bytes, but are not among the lost.
-	unpaid := m.cover.Unheld - m.released
+	unpaid := m.cover.Unheld - m.paid
 	for _, l := range settled {
 		bytes := min(unpaid, l.bytes)
 		unpaid -= bytes - lost.back(slices.Values(lost.ofWindow(hash, l.windowMs)), bytes)
@@ -146,8 +146,8 @@ func (h *holds) believeOn(hash model.InfoHash, m *match, held, lost *book, denie
 	if len(lost.list)-lost.emptied >= holdsMax { // they have been merged
 		unpaid = lost.back(slices.Values(lost.of(hash)), unpaid)
 	}
-	denied.Lost += m.cover.Unheld - m.released - unpaid
-	denied.Paid += m.released + unpaid
+	denied.Lost += m.cover.Unheld - m.paid - unpaid
+	denied.Paid += m.paid + unpaid
 	denied.Advanced += m.cover.Advanced
 }
 

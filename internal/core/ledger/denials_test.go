@@ -257,3 +257,24 @@ func TestAnExcuseForBytesThatHaveLeftTheHoldsPaysNoOthers(t *testing.T) {
 		f.wantReplay()
 	}
 }
+
+func TestAnExcuseThatIsWithdrawnAndRenewedAfterAReleasePaysNoOtherBytes(t *testing.T) {
+	f := startWithTransfers(t)
+	excuse := func(torrent byte, bytes int64) {
+		f.deliverFinding(evidence.Finding{Version: evidence.Version2, Member: 1, InfoHash: model.InfoHash{torrent}, WindowStartMs: f.NowMs, Excused: bytes})
+	}
+	f.excuseOn(1, 8*mebibyte, 1)
+	f.releaseTorrent(1, 1)
+	f.claim(1, 1000*mebibyte, 1000*mebibyte)
+	f.excuseOn(3, 4*mebibyte, 3)
+	f.holdFor(model.InfoHash{2}, 4*mebibyte, evidence.HoldOwnTransfer)
+	excuse(3, -4*mebibyte)
+	excuse(3, 4*mebibyte)
+	if sums := f.byTorrent(); sums[model.InfoHash{2}].Credited != 0 || sums[model.InfoHash{3}].Credited != 4*mebibyte {
+		t.Errorf("an own transfer has %+v, and the excused claim %+v", sums[model.InfoHash{2}].Amounts, sums[model.InfoHash{3}].Amounts)
+	}
+	if f.excuseOn(1, mebibyte, 1); f.byTorrent()[model.InfoHash{1}].Credited != 9*mebibyte {
+		t.Errorf("a later excused claim is not paid: %+v", f.byTorrent()[model.InfoHash{1}].Amounts)
+	}
+	f.wantReplay()
+}

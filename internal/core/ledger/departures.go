@@ -23,8 +23,9 @@ const (
 	advanced
 	unheld
 	pardoned
-	// released were paid by staff, or from level 7 by the observing stage, and count as unheld.
+	// released were paid by staff, and observed, from level 7, by the observing stage. Both count as unheld.
 	released
+	observed
 )
 
 // lot is the unbacked bytes of one torrent and window that have the same fate.

@@ -19,10 +19,10 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 	case StepFinding:
 		if found = h.matchRelease(&step.Finding); found != nil {
 			if step.Cover = &found.cover; policy.Follows(model.NamedDenials) {
-				step.Cover.Released = found.released
+				step.Cover.Released = found.paid
 			}
 		}
-		if excused := h.excuseOfDeparted(&step.Finding, policy); excused != 0 {
+		if excused := h.excuseOfReleased(&step.Finding); excused != 0 {
 			step.Cover = cmp.Or(step.Cover, new(ruling.Cover))
 			step.Cover.Excused = excused
 		}
@@ -34,7 +34,9 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 		}
 	default:
 	}
-	judged()
+	if judged(); step.Kind == StepFinding && policy.Follows(model.AdvancesNeedExcusedHolds) {
+		h.boundAdvance(before, after, step, judged)
+	}
 	quiet := before.Withheld() == 0 && after.Withheld() == 0 && step.Outcome.Later.Empty() || !step.movesHolds(before, after)
 	if quiet && step.Cover == nil && step.Kind != StepPardon && step.Outcome.Credit.Credited <= step.Finding.Backed {
 		return nil, false
@@ -142,8 +144,8 @@ func (h *holds) moveNamed(m *move, before, after *judge.Record, step *Step, foun
 	unbacked := own.split(step.Outcome.Credit.Credited)
 	unbacked.split(max(0, min(m.f.Backed, unbacked.bytes)))
 	h.departed.add(advanced, unbacked.split(max(0, min(after.Advanced()-before.Advanced()+m.repaid, unbacked.bytes))))
-	if policy.Follows(model.NamedDenials) { // the rest was paid by the observing stage
-		h.departed.add(released, unbacked)
+	if policy.Follows(model.NamedDenials) {
+		h.departed.add(observed, unbacked)
 	} else {
 		h.departed.add(unheld, unbacked)
 	}

@@ -14,9 +14,9 @@ import (
 // match is one finding's late backing, divided among its torrent's lots before the judge sees it.
 type match struct {
 	cover ruling.Cover
-	// held is what it backs of the bytes that are still held, and the next two of those with these fates.
-	held               []lot
-	believed, released int64
+	// held is what it backs of the bytes that are still held, believed of those with that fate, and paid of the released and observed.
+	held           []lot
+	believed, paid int64
 	// wanted is the backing that is not yet placed, and lots what it has not taken.
 	wanted, lots []lot
 }
@@ -106,8 +106,8 @@ func (m *match) place(most int64, fits func(wanted, l *lot) bool) {
 				m.cover.Advanced += bytes
 			case unheld:
 				m.cover.Unheld += bytes
-			case released:
-				m.cover.Unheld, m.released = m.cover.Unheld+bytes, m.released+bytes
+			case released, observed:
+				m.cover.Unheld, m.paid = m.cover.Unheld+bytes, m.paid+bytes
 			case pardoned:
 				m.cover.Pardoned += bytes
 			}

@@ -72,21 +72,17 @@ func (h *holds) payRelease(m *move, after *judge.Record, step *Step) []Transfer 
 	return h.close(m, after, step)
 }
 
-// excuseOfDeparted returns the part of a finding's change of excuses that can only be for bytes which staff have paid, or from
-// level 7 for any that have left the holds for good. The allowance would otherwise spend it on the member's other torrents.
-func (h *holds) excuseOfDeparted(f *evidence.Finding, policy *model.Policy) int64 {
+// excuseOfReleased returns the part of a finding's change of excuses that can only be for bytes which staff have paid.
+// The allowance would otherwise spend it on the member's other torrents.
+func (h *holds) excuseOfReleased(f *evidence.Finding) int64 {
 	if f.Excused == 0 || h.departed.empty() {
 		return 0
 	}
-	var byFate [released + 1]int64
+	var byFate [observed + 1]int64
 	for _, l := range h.departed.byTorrent[f.InfoHash] {
 		byFate[l.fate] = model.Add(byFate[l.fate], l.bytes)
 	}
-	gone := byFate[released]
-	if policy.Follows(model.NamedDenials) {
-		gone = model.Add(gone, model.Add(byFate[unheld], byFate[pardoned]))
-	}
-	if gone == 0 {
+	if byFate[released] == 0 {
 		return 0
 	}
 	room, excused := max(0, f.Claimed-f.Backed), model.Add(max(0, f.Released), byFate[advanced])
@@ -94,9 +90,9 @@ func (h *holds) excuseOfDeparted(f *evidence.Finding, policy *model.Policy) int6
 		room, excused = model.Add(room, own.bytes-own.backed-own.excused), model.Add(excused, own.excused)
 	}
 	if f.Excused < 0 {
-		return max(-gone, min(0, f.Excused+excused))
+		return max(-byFate[released], min(0, f.Excused+excused))
 	}
-	return max(0, min(gone, f.Excused-room))
+	return max(0, min(byFate[released], f.Excused-room))
 }
 
 // Released is what a release has paid.

@@ -1,8 +1,11 @@
 package model
 
 // NamedDenials keeps what a witness machine has denied by torrent and window, so that its revocation pays just those bytes, and only
-// if nothing else has. It also keeps what comes late for bytes that were paid or forfeited from paying any others.
+// if nothing else has. It also keeps what comes late for bytes that were paid from paying any others.
 const NamedDenials = Rule(Level7)
 
 // HoldsKeepTheirAges has the ledger say which bytes a step has paid, so that the others expire at their own time.
 const HoldsKeepTheirAges = Rule(Level7)
+
+// AdvancesNeedExcusedHolds lets the allowance pay no more of a member's held bytes than the ledger has marked as excused.
+const AdvancesNeedExcusedHolds = Rule(Level7)

@@ -15,6 +15,9 @@ type Cover struct {
 	Excused int64
 	// Released is, from feature level 7, the part of Unheld that staff or the observing stage have paid.
 	Released int64
+	// If Bounded is set, the allowance may pay no more than AdvanceMax of the bytes that are held.
+	Bounded    bool
+	AdvanceMax int64
 	// Denied takes the place of all those in the cover of a revocation.
 	Denied Denied
 }
@@ -33,8 +36,11 @@ func (v *Cover) Code(c *codec.Coder) {
 	codec.Int(c, &v.Unheld)
 	codec.Int(c, &v.Pardoned)
 	excuses, released, denied := v.Excused != 0, v.Released != 0, v.Denied != Denied{}
-	if codec.Flags(c, &v.Pooled, &excuses, &released, &denied); excuses {
+	if codec.Flags(c, &v.Pooled, &excuses, &released, &denied, &v.Bounded); excuses {
 		codec.Int(c, &v.Excused)
+	}
+	if v.Bounded {
+		codec.Int(c, &v.AdvanceMax)
 	}
 	if released {
 		codec.Int(c, &v.Released)

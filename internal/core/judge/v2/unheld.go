@@ -43,6 +43,13 @@ func (r *Record) advanceable() int64 {
 	return max(0, r.backing.payable()-r.backing.advanced-r.unheld.excused)
 }
 
+// boundExcuses takes the excuses that the held bytes cannot have for those of unheld ones.
+func (r *Record) boundExcuses(cover *ruling.Cover) {
+	if cover != nil && cover.Bounded {
+		r.unheld.excused += max(0, r.advanceable()-cover.AdvanceMax)
+	}
+}
+
 // noteForfeit is called when bytes of windows up to latestMs have been forfeited.
 func (r *Record) noteForfeit(bytes, latestMs int64) {
 	if bytes == 0 {
