@@ -79,7 +79,6 @@ type node struct {
 	announces *announcelog.Log
 	traffic   traffic.Log
 	token     *operatorToken
-	panicked  prometheus.Counter
 	memory    func() replica.Memory
 	upkeep    upkeepState
 	keeper    *acme.Keeper // nil unless the cluster obtains its own certificate

@@ -166,26 +166,26 @@ func TestADenialOfLevel6IsStillPaidButNotAfterARelease(t *testing.T) {
 
 func TestALiftedConvictionMakesUpForNoBytesThatWerePaid(t *testing.T) {
 	for name, pay := range map[string]func(*fixture, *deniedClaim){
-		"a release": func(f *fixture, real *deniedClaim) {
-			f.deliverClaim(real)
-			f.releaseTorrent(1, real.torrent)
+		"a release": func(f *fixture, sent *deniedClaim) {
+			f.deliverClaim(sent)
+			f.releaseTorrent(1, sent.torrent)
 		},
-		"the observing stage": func(f *fixture, real *deniedClaim) {
+		"the observing stage": func(f *fixture, sent *deniedClaim) {
 			f.revise(func(p *model.Policy) { p.Enforcement = model.EnforceObserve })
-			f.deliverClaim(real)
+			f.deliverClaim(sent)
 			f.revise(func(p *model.Policy) { p.Enforcement = model.EnforceConvict })
 		},
 	} {
-		f, real := startWithTransfers(t), &deniedClaim{torrent: 1, bytes: 4 * mebibyte}
-		pay(f, real)
+		f, sent := startWithTransfers(t), &deniedClaim{torrent: 1, bytes: 4 * mebibyte}
+		pay(f, sent)
 		f.deliverClaim(&deniedClaim{torrent: 4, bytes: 8 * mebibyte})
 		f.convict(1)
-		f.backLate(real, real.bytes)
+		f.backLate(sent, sent.bytes)
 		for host := range model.HostID(12) {
 			f.revoke(1 + host)
 		}
 		sums := f.byTorrent()
-		if call(f, GetMember, 1).Standing == judge.Convicted || sums[model.InfoHash{1}].Awarded != real.bytes || sums[model.InfoHash{4}].Awarded != 0 {
+		if call(f, GetMember, 1).Standing == judge.Convicted || sums[model.InfoHash{1}].Awarded != sent.bytes || sums[model.InfoHash{4}].Awarded != 0 {
 			t.Errorf("after %s the real bytes have %+v, and the invented ones %+v", name, sums[model.InfoHash{1}].Amounts, sums[model.InfoHash{4}].Amounts)
 		}
 		f.wantReplay()
