@@ -15,7 +15,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // savesPerCompaction keeps the archive's tables few, and has compactions meet damage too.
@@ -102,7 +101,7 @@ func (s snapshots) send(t *task, to roster.NodeID, request transfer.Request) err
 		data, err = io.ReadAll(snapshot)
 		return err
 	})
-	if err == nil && t.options.SnapshotFiles && s.store.Level().Follows(model.SnapshotFilesAreSent) {
+	if err == nil && t.options.SnapshotFiles {
 		request.Purpose = transfer.SnapshotFile
 		err = s.store.LendSnapshot(group, request.Index, func(file *io.SectionReader) (err error) {
 			data, err = io.ReadAll(file)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 )
@@ -32,14 +33,24 @@ func (h *holds) boundAdvance(before, after *judge.Record, step *Step, judged fun
 
 // excusable returns the most that can be excused of the held bytes, once the step's finding has been taken.
 func (h *holds) excusable(before *judge.Record, step *Step) int64 {
-	held, _ := h.books()
-	bytes := held.sums[excusedBytes] + max(0, before.JudgedHeld()-held.bytes()) + step.Finding.Claimed - step.Outcome.Credit.Credited
-	for own := range h.heldOf(step.Finding.InfoHash) {
-		bytes += own.bytes - own.excused
+	f, credited := &step.Finding, step.Outcome.Credit.Credited
+	room, excused := f.Claimed-credited, int64(0)
+	for own := range h.heldOf(f.InfoHash) {
+		room, excused = room+own.bytes-own.excused, excused+own.excused
 	}
+	// As in classify, the excuse of an advance that is repaid, or made for the finding's own claim, is for no held byte.
+	change := f.Excused - max(0, credited-f.Backed)
+	if step.Cover != nil {
+		change += step.Cover.Advanced
+	}
+	if step.Outcome.Verdict.Hold == evidence.HoldFree {
+		change = max(change, 0) + f.Claimed - credited
+	}
+	held, _ := h.books()
+	bytes := held.sums[excusedBytes] + max(-excused, min(change, room)) + max(0, before.JudgedHeld()-held.bytes())
 	if h.departed != nil && h.departed.pooledToMs > 0 {
 		for i := range held.all() { // those of earlier levels may lack their marks
-			if old := &held.list[i]; old.windowMs < h.departed.pooledToMs && old.hash != step.Finding.InfoHash {
+			if old := &held.list[i]; old.windowMs < h.departed.pooledToMs {
 				bytes += old.bytes - old.excused
 			}
 		}

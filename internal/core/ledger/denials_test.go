@@ -246,15 +246,22 @@ func TestAnExcuseForBytesThatHaveLeftTheHoldsPaysNoOthers(t *testing.T) {
 			}
 		},
 	} {
-		f, old := startWithTransfers(t), &deniedClaim{torrent: 1, bytes: 8 * mebibyte}
-		leave(f, old)
-		f.claim(1, 1000*mebibyte, 1000*mebibyte)
-		f.holdFor(model.InfoHash{2}, 4*mebibyte, evidence.HoldOwnTransfer)
-		f.deliverFinding(evidence.Finding{Version: evidence.Version2, Member: 1, InfoHash: model.InfoHash{1}, WindowStartMs: f.NowMs, Excused: old.bytes})
-		if own := f.byTorrent()[model.InfoHash{2}]; own.Credited != 0 || own.JudgedHeld != 4*mebibyte {
-			t.Errorf("after an excuse for bytes that %s, an own transfer has %+v", name, own)
+		for _, excusedFirst := range []bool{false, true} {
+			f, old := startWithTransfers(t), &deniedClaim{torrent: 1, bytes: 8 * mebibyte}
+			leave(f, old)
+			f.claim(1, 1000*mebibyte, 1000*mebibyte)
+			excuse := evidence.Finding{Version: evidence.Version2, Member: 1, InfoHash: model.InfoHash{1}, WindowStartMs: f.NowMs, Excused: old.bytes}
+			if excusedFirst {
+				f.deliverFinding(excuse)
+			}
+			if f.holdFor(model.InfoHash{2}, 4*mebibyte, evidence.HoldOwnTransfer); !excusedFirst {
+				f.deliverFinding(excuse)
+			}
+			if own := f.byTorrent()[model.InfoHash{2}]; own.Credited != 0 || own.JudgedHeld != 4*mebibyte {
+				t.Errorf("beside an excuse for bytes that %s, an own transfer has %+v", name, own.Amounts)
+			}
+			f.wantReplay()
 		}
-		f.wantReplay()
 	}
 }
 
