@@ -118,10 +118,10 @@ func commandsOf(events torrent.WitnessEvents) (commands []torrent.WitnessEvents)
 }
 
 func (c call) recordInShard(shard fsm.Group, events torrent.WitnessEvents) error {
-	if policy := c.Directory.Policy(); !policy.Follows(model.OwnFaults) {
+	if policy := c.Directory.Policy(); !policy.Follows(model.ProofRecords) {
 		for _, event := range events {
 			if event.Report != nil {
-				event.Report.Hindered = false
+				event.Report.Hindered, event.Report.CutOff = event.Report.Hindered && policy.Follows(model.OwnFaults), false
 			}
 		}
 	}

@@ -70,7 +70,7 @@ func (n *node) planAudits(
 	// Members must not be able to predict the draws.
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
-	planner := audit.Planner{Caller: n.cluster, Random: rand.New(rand.NewChaCha8(seed))}
+	planner := audit.Planner{Caller: n.cluster, Random: rand.New(rand.NewChaCha8(seed)), Together: panics.Together}
 	period := func() time.Duration { return time.Duration(periodMs(new(n.directory.Policy()))) * time.Millisecond }
 	n.whileLeading(ctx, fsm.Directory, name, period, func() error {
 		planner.Layout = n.layout()

@@ -168,7 +168,7 @@ func (p *parser) join() *model.WitnessJoin {
 }
 
 func (p *parser) report() *model.WitnessReport {
-	report := &model.WitnessReport{Seq: uint64(p.amount("seq")), Final: p.flag("final"), Hindered: p.flag("hindered")}
+	report := &model.WitnessReport{Seq: uint64(p.amount("seq")), Final: p.flag("final"), Hindered: p.flag("hindered"), CutOff: p.flag("cut_off")}
 	report.Period = model.Period{FromMs: p.time("from"), ToMs: p.time("to")}
 	if report.ToMs < report.FromMs {
 		p.fail("to", "must not be before from")

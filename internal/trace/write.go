@@ -164,6 +164,7 @@ func (o *object) witness(event *model.WitnessEvent) {
 	o.integer("to", report.ToMs)
 	o.flag("final", report.Final)
 	o.flag("hindered", report.Hindered)
+	o.flag("cut_off", report.CutOff)
 	o.list("peers", len(report.Peers), func(i int) { o.peerObservation(&report.Peers[i]) })
 }
 

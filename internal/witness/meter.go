@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -33,6 +34,8 @@ type meter struct {
 	failedDials   [families]failedAddrs
 	failedCalls   failedAddrs
 	forgotAt      time.Time
+	// connectedAt is when a dial was last accepted, or a member last called.
+	connectedAt time.Time
 }
 
 // failedAddrs holds the addresses that have failed since one last succeeded.
@@ -55,11 +58,29 @@ func (m *meter) dialled(addr netip.Addr, answered bool) {
 	m.failedDials[familyOf(addr)].note(addr, answered)
 }
 
+// noteAccepted follows every dial, also one that was cut short.
+func (m *meter) noteAccepted(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err == nil || errors.Is(err, wire.ErrNoHandshake) {
+		m.connectedAt = time.Now()
+	}
+}
+
+// cutOffSince reports whether the machine has had no connection with anybody since a time.
+func (m *meter) cutOffSince(at time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.connectedAt.Before(at)
+}
+
 // awaitedCall notes whether a member that was given a port has called it.
 func (m *meter) awaitedCall(addr netip.Addr, called bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.failedCalls.note(addr, called)
+	if m.failedCalls.note(addr, called); called {
+		m.connectedAt = time.Now()
+	}
 }
 
 // ended counts a task. One that was given nobody to meet says nothing of the machine's reach.

@@ -79,8 +79,8 @@ type session struct {
 	beganMs    int64
 	seq        uint64
 	reportedMs int64
-	// hindered is set at its end, by wasHindered.
-	hindered bool
+	// hindered and cutOff are set at its end.
+	hindered, cutOff bool
 }
 
 func newIdentity(torrent *wire.Torrent) wire.Identity {
@@ -168,7 +168,7 @@ func (s *session) run(ctx context.Context) error {
 		drain = probeDrain
 	}
 	err = errors.Join(err, s.leaveDrafting(drain))
-	s.hindered = s.wasHindered(ctx.Err() != nil)
+	s.hindered, s.cutOff = s.wasHindered(ctx.Err() != nil), s.host.meter.cutOffSince(s.began)
 	s.host.meter.ended(s.task.Kind, len(s.task.Dial) > 0 && !s.hindered, s.reached)
 	if err != nil {
 		return err
@@ -282,7 +282,7 @@ func (s *session) collect(final bool) (report *model.WitnessReport, err error) {
 		s.host.meter.release(used)
 		s.reservedBytes -= used
 	}
-	report = &model.WitnessReport{Seq: s.seq, Period: period, Final: final, Hindered: s.hindered, Peers: s.seen.over(period.LengthMs())}
+	report = &model.WitnessReport{Seq: s.seq, Period: period, Final: final, Hindered: s.hindered, CutOff: s.cutOff, Peers: s.seen.over(period.LengthMs())}
 	s.probe.time(report)
 	return report, err
 }

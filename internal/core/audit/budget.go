@@ -36,13 +36,15 @@ const (
 	forCoverage
 	atRandom
 	forHeldBytes
+	// forArrears is a free download whose piece the budget or the fleet did not allow in time.
+	forArrears
 	forRoutine
 )
 
 // ceilingPercent is how much of the budget may be spent for a purpose to get more. The first
-// few bound their own appetite. The last two would take all, so they leave those some room.
+// few bound their own appetite. The last three would take all, so they leave those some room.
 func (p purpose) ceilingPercent() int64 {
-	return [...]int64{byOrder: 0, forPossession: 100, forProbe: 90, forCoverage: 100, atRandom: 100, forHeldBytes: 95, forRoutine: 85}[p]
+	return [...]int64{byOrder: 0, forPossession: 100, forProbe: 90, forCoverage: 100, atRandom: 100, forHeldBytes: 95, forArrears: 90, forRoutine: 85}[p]
 }
 
 // BudgetBytes returns what witnesses may take while members download memberBytes.

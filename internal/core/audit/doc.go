@@ -15,13 +15,14 @@
 // Storage audits (storage.go) are planned in rounds of their own, within a budget of their own.
 //
 // The planner keeps nothing between rounds, so a new leader carries on where the old one stopped.
+// Each step of a round calls its shards side by side.
 //
 // # The budget
 //
 // Each purpose stops when the given share of the budget is spent.
 //
 //   - Possession audits, watches, and serving audits at random, which get 5%: 100%.
-//   - Probes: 90%.
+//   - Probes, and possession audits of downloads that were not asked about in time: 90%.
 //   - Serving audits of members with held bytes, the most held for each byte taken first: 95%.
 //   - Serving audits of other members that claim upload: 85%.
 //
@@ -81,8 +82,9 @@
 // downloader that then announces over twice as much is asked again, and so is a member of a storm whose surplus its
 // proof does not cover.
 //
-// Outside storms every free downloader is asked for a piece of that torrent, whatever it has sent elsewhere, and its
-// first three requests go before any trial in that swarm. In a storm, tours ask those that upload.
+// Each swarm's record names the free downloaders that owe a piece of that torrent (package possession), and the planner
+// asks exactly those. If the budget falls short, a secret draw by their unproved bytes decides. Outside storms a member's
+// first three requests go before any trial in that swarm. In a storm, tours also ask those that upload.
 //
 // A storm's fastest members leave before they would unchoke a witness. So while it is choked, a tour takes one of the
 // five pieces that libtorrent allows fast. Those follow from the witness's address and the info hash, so the cluster

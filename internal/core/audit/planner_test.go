@@ -81,6 +81,11 @@ func newSite(t *testing.T, members, torrents int) *site {
 	return s
 }
 
+func (s *site) directory() *directory.Directory {
+	d, _ := s.groups[fsm.Directory].(*directory.Directory)
+	return d
+}
+
 func (s *site) addHost(id model.HostID) {
 	s.must(directory.AddHost.Do(s, directory.Act{}, &directory.Credential{Name: fmt.Sprint("m", id), Hash: directory.SecretHash{byte(id)}}))
 	s.hosts = append(s.hosts, id)
@@ -219,7 +224,8 @@ func TestEachFreeDownloaderIsAskedForOnePiece(t *testing.T) {
 	s.edit = func(a *model.Announce) {
 		if a.InfoHash == hashOf(2) && a.Member <= 4 {
 			done += pieceLength
-			a.Left, a.Terms.DownPercent = 1<<30-done, model.Percent(a.Member%2*100)
+			a.Left, a.Terms.DownPercent = 1<<29-done, model.Percent(a.Member%2*100) // from half on, one piece proves it all
+			a.Terms.Size, a.Terms.PieceLength = 1<<30, pieceLength
 		}
 	}
 	var sampled []model.MemberID

@@ -23,7 +23,7 @@ func TestShardsLearnWhetherAFreeDownloadCanBeAudited(t *testing.T) {
 	check := func(hasFile bool) {
 		var sealed int
 		for _, group := range layout.TorrentGroups() {
-			s.must((&pipeline.Finalizer{Caller: s, Layout: layout, Shard: group, OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
+			s.must((&pipeline.Finalizer{Caller: s, Layout: layout, Shard: group, Unauditable: s.directory().Unauditable, OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 				sealed++
 				if !in.Audited || in.Unauditable != (in.InfoHash == hashOf(0) && !hasFile) {
 					t.Errorf("torrent %v is audited: %v, and unauditable: %v", in.InfoHash, in.Audited, in.Unauditable)

@@ -51,20 +51,23 @@ func (p *Planner) RunStorage(nowMs int64) ([]model.Assignment, error) {
 	return sent, errors.Join(missed, err)
 }
 
-func (r *storageRound) readDueDraws() (missed error) {
+func (r *storageRound) readDueDraws() error {
 	request := ledger.DueDrawsRequest{NowMs: r.nowMs}
 	if len(r.hosts) > 0 {
 		request.Limit = min(max(1, drawsMax/r.Layout.MemberShards), 2*pageItems)
 	}
-	for _, group := range r.Layout.MemberGroups() {
-		due, err := ledger.ReadDueDraws.Call(r.Caller, group, &request)
-		r.due, r.answered[group], missed = append(r.due, due), err == nil, errors.Join(missed, err)
-		r.spentBytes = model.Add(r.spentBytes, due.SpentBytes)
+	groups := r.Layout.MemberGroups()
+	due, failures := fsm.AskEach(r.Together, groups, func(group fsm.Group) (ledger.DueDraws, error) {
+		return ledger.ReadDueDraws.Call(r.Caller, group, new(request))
+	})
+	for i, group := range groups {
+		r.answered[group], r.spentBytes = failures[i] == nil, model.Add(r.spentBytes, due[i].SpentBytes)
 	}
-	return missed
+	r.due = due
+	return errors.Join(failures...)
 }
 
-func (r *storageRound) findSeeders() (missed error) {
+func (r *storageRound) findSeeders() error {
 	wanted := map[fsm.Group]torrent.Seeders{}
 	for i := range r.due {
 		for _, d := range r.due[i].Draws {
@@ -72,31 +75,39 @@ func (r *storageRound) findSeeders() (missed error) {
 			wanted[group], r.needProof = append(wanted[group], torrent.Seeder{Member: d.Member, InfoHash: d.InfoHash}), append(r.needProof, d.InfoHash)
 		}
 	}
-	for _, group := range r.Layout.TorrentGroups() {
-		err := r.askShard(group, wanted[group])
-		r.answered[group], missed = err == nil, errors.Join(missed, err)
+	groups := r.Layout.TorrentGroups()
+	replies, failures := fsm.AskEach(r.Together, groups, func(group fsm.Group) (shardSeeders, error) { return r.askShard(group, wanted[group]) })
+	spentBytes := r.spentBytes // the shards' sums are those of the other audits' budget
+	for i, group := range groups {
+		r.answered[group] = failures[i] == nil
+		r.account(&torrent.SurveyReply{SpendReply: replies[i].spend})
+		for k := range replies[i].found {
+			c := &replies[i].found[k]
+			r.seeders[torrent.Seeder{Member: c.Member, InfoHash: c.InfoHash}] = c
+		}
 	}
-	return missed
+	r.spentBytes = spentBytes
+	return errors.Join(failures...)
 }
 
-func (r *storageRound) askShard(group fsm.Group, wanted torrent.Seeders) error {
-	spend, err := torrent.ReadSpend.Call(r.Caller, group, &torrent.SpendRequest{})
-	if err != nil {
-		return err
+// shardSeeders is what one torrent shard has answered.
+type shardSeeders struct {
+	spend torrent.SpendReply
+	found []torrent.Candidate
+}
+
+func (r *storageRound) askShard(group fsm.Group, wanted torrent.Seeders) (reply shardSeeders, err error) {
+	if reply.spend, err = torrent.ReadSpend.Call(r.Caller, group, &torrent.SpendRequest{}); err != nil {
+		return shardSeeders{}, err
 	}
-	spentBytes := r.spentBytes // the shard's sums are those of the other audits' budget
-	r.account(&torrent.SurveyReply{SpendReply: spend})
-	r.spentBytes = spentBytes
 	for page := range slices.Chunk(wanted, pageItems) {
 		found, err := torrent.FindSeeders.Call(r.Caller, group, &page)
 		if err != nil {
-			return err
+			return reply, err
 		}
-		for i := range found {
-			r.seeders[torrent.Seeder{Member: found[i].Member, InfoHash: found[i].InfoHash}] = &found[i]
-		}
+		reply.found = append(reply.found, found...)
 	}
-	return nil
+	return reply, nil
 }
 
 // planInTurn takes one draw of each member shard at a time, so that a short budget is shared among them.
@@ -174,37 +185,44 @@ func (r *storageRound) storageWitness(d *ledger.OpenDraw, seeder *torrent.Candid
 }
 
 // record tells the member shards, and drops the assignments of those that do not answer.
-func (r *storageRound) record(plans []ledger.DrawPlan) (missed error) {
+func (r *storageRound) record(plans []ledger.DrawPlan) error {
+	var groups []fsm.Group
 	for i, group := range r.Layout.MemberGroups() {
 		if !r.answered[group] || len(r.hosts) == 0 && r.due[i].Begun {
 			continue
 		}
 		plan := &plans[i]
 		plan.Key, plan.Witnessed, plan.Behind = [2]uint64{r.Random.Uint64(), r.Random.Uint64() | 1}, len(r.hosts) > 0, r.behind || r.due[i].More
-		if _, err := ledger.PlanDraws.Call(r.Caller, group, plan); err != nil {
-			missed = errors.Join(missed, err)
+		groups = append(groups, group)
+	}
+	_, failures := fsm.AskEach(r.Together, groups, func(group fsm.Group) (struct{}, error) {
+		_, err := ledger.PlanDraws.Call(r.Caller, group, &plans[group.Index()])
+		return struct{}{}, err
+	})
+	for i, group := range groups {
+		if failures[i] != nil {
 			r.assignments = slices.DeleteFunc(r.assignments, func(a model.Assignment) bool { return r.Layout.MemberGroup(a.Member) == group })
 		}
 	}
-	return missed
+	return errors.Join(failures...)
 }
 
-func (r *storageRound) takeBackDeclined(sent []model.Assignment) (missed error) {
+func (r *storageRound) takeBackDeclined(sent []model.Assignment) error {
 	taken := map[uint64]bool{}
 	for i := range sent {
 		taken[sent[i].ID] = true
 	}
-	for _, group := range r.Layout.MemberGroups() {
+	return r.Together.Each(r.Layout.MemberGroups(), func(group fsm.Group) error {
 		var declined ledger.DrawReports
 		for _, a := range r.assignments {
 			if !taken[a.ID] && r.Layout.MemberGroup(a.Member) == group {
 				declined.Reports = append(declined.Reports, storage.Report{Member: a.Member, Draw: a.Number, Assignment: a.ID, Result: storage.Busy})
 			}
 		}
-		if len(declined.Reports) > 0 {
-			_, err := ledger.ReportDraws.Call(r.Caller, group, &declined)
-			missed = errors.Join(missed, err)
+		if len(declined.Reports) == 0 {
+			return nil
 		}
-	}
-	return missed
+		_, err := ledger.ReportDraws.Call(r.Caller, group, &declined)
+		return err
+	})
 }

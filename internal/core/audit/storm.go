@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -21,11 +22,13 @@ func (p *Planner) RunStorms(nowMs int64) ([]model.Assignment, error) {
 	if missed != nil || !r.policy.Follows(model.StormTours) || len(r.hosts) == 0 {
 		return nil, missed
 	}
-	for _, group := range r.Layout.TorrentGroups() {
-		reply, err := torrent.Survey.Call(r.Caller, group, &torrent.SurveyRequest{Witnesses: r.witnesses(), StormsOnly: true})
+	replies, failures := fsm.AskEach(r.Together, r.Layout.TorrentGroups(), func(group fsm.Group) (torrent.SurveyReply, error) {
+		return torrent.Survey.Call(r.Caller, group, &torrent.SurveyRequest{Witnesses: r.witnesses(), StormsOnly: true})
+	})
+	for i, err := range failures {
 		if missed = errors.Join(missed, err); err == nil {
-			r.account(&reply)
-			r.noteStorms(&reply)
+			r.account(&replies[i])
+			r.noteStorms(&replies[i])
 		}
 	}
 	if err := r.lookUpTorrents(); err != nil {

@@ -18,6 +18,8 @@ type Prior struct {
 	Possession    Possession
 	Misses        Misses // from level 6
 	Convicted     bool
+	// Overdrawn is set from level 7 while more of its free downloads is unasked than may back uploads.
+	Overdrawn bool
 	// ForgivenMs is the start of the last window that a pardon covers.
 	ForgivenMs int64
 
@@ -140,10 +142,15 @@ func (f *Finding) Code(c *codec.Coder) {
 	f.InfoHash.Code(c)
 	codec.Int(c, &f.WindowStartMs)
 	free, priced, divided := f.FreeBytes != FreeBytes{}, len(f.Prices) > 0, f.ExcusedParts != ExcusedParts{}
-	if codec.Flags(c, &f.ReportsMissing, &f.ReportsInDoubt, &free, &priced, &divided); free {
-		f.FreeBytes.Code(c)
-	} else if c.Decoding() {
+	unasked := f.FreeBytes.Unasked != 0
+	if codec.Flags(c, &f.ReportsMissing, &f.ReportsInDoubt, &free, &priced, &divided, &unasked); c.Decoding() {
 		f.FreeBytes = FreeBytes{}
+	}
+	if free {
+		f.FreeBytes.Code(c)
+	}
+	if unasked {
+		codec.Int(c, &f.FreeBytes.Unasked)
 	}
 	f.Prices.codeIf(c, priced)
 	if divided {

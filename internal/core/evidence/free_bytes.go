@@ -12,6 +12,8 @@ type FreeBytes struct {
 	Host   model.HostID
 	// Missed is the change in the bytes whose piece is overdue, and Misses that in the number of such downloads. A late piece lowers both.
 	Missed, Misses int64
+	// Unasked is, from level 7, the change in the bytes that no sound machine has asked about in time. Finding codes it.
+	Unasked int64
 	// Unpaid names, with a new miss, the uploaders that the download would pay the most. The rest is zero.
 	Unpaid [3]model.MemberID
 }
@@ -42,12 +44,18 @@ const (
 	MissesHabitual
 )
 
-// missesShift places Misses above Possession, in bits that the levels before 6 left zero.
-const missesShift = 2
+// Misses lies above Possession, in bits that the levels before 6 left zero, and Overdrawn above both.
+const missesShift, overdrawnBit = 2, 1 << 4
 
-// proofs returns both as they are coded.
-func (p *Prior) proofs() uint8 { return uint8(p.Possession) | uint8(p.Misses)<<missesShift }
+// proofs returns the three as they are coded.
+func (p *Prior) proofs() uint8 {
+	bits := uint8(p.Possession) | uint8(p.Misses)<<missesShift
+	if p.Overdrawn {
+		bits |= overdrawnBit
+	}
+	return bits
+}
 
-func (p *Prior) setProofs(both uint8) {
-	p.Possession, p.Misses = Possession(both&(1<<missesShift-1)), Misses(both>>missesShift)
+func (p *Prior) setProofs(bits uint8) {
+	p.Possession, p.Misses, p.Overdrawn = Possession(bits&(1<<missesShift-1)), Misses(bits&^overdrawnBit>>missesShift), bits&overdrawnBit != 0
 }

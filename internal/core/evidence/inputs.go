@@ -41,6 +41,8 @@ type Inputs struct {
 	// WitnessesAwayMs is when the site's witnesses were last out of work, or zero. It is level 3's too.
 	WitnessesAwayMs int64
 	Presence        Presence
+	// FreeProofs lists, from level 7 and in order of member, the news of the swarm's records of free downloads. Asked is then empty.
+	FreeProofs []FreeProof
 	// Unreported lists, from level 4 and in order of member, the downloads that may have been hidden.
 	Unreported []Unreported
 

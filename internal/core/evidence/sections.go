@@ -29,5 +29,6 @@ func (in *Inputs) codeSections(c *codec.Coder) {
 		}},
 		codec.Section{Number: 70, Empty: in.Padding == 0, Code: func(c *codec.Coder) { codec.Int(c, &in.Padding) }},
 		codec.Section{Number: 110, Empty: !in.namesUpload(), Code: in.packRevisions},
+		codec.Section{Number: 120, Empty: len(in.FreeProofs) == 0, Code: in.codeFreeProofs},
 	)
 }

@@ -76,14 +76,16 @@ type WitnessReport struct {
 	Final bool
 	// Hindered, from feature level 5, says that a fault of the witness or the cluster may have kept members from answering.
 	Hindered bool
-	Peers    []PeerObservation
+	// CutOff, from level 7, says that the witness's machine has had no connection with anybody since the stay began.
+	CutOff bool
+	Peers  []PeerObservation
 }
 
 // Code implements codec.Value.
 func (r *WitnessReport) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Seq)
 	r.Period.Code(c)
-	codec.Flags(c, &r.Final, &r.Hindered)
+	codec.Flags(c, &r.Final, &r.Hindered, &r.CutOff)
 	codec.Slice(c, &r.Peers)
 }
 

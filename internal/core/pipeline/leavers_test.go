@@ -15,7 +15,7 @@ func TestALeaversRecordIsReadWhateverElseIsOnItsPage(t *testing.T) {
 	free, other := model.InfoHash{1}, model.InfoHash{2}
 	// priorsOfTheLeaver counts the windows of the free torrent that ask after it, and those of them that have its prior.
 	priorsOfTheLeaver := func(uploadsElsewhere bool) (asked, known int) {
-		p := newCommunity(t, 0)
+		p := newCommunityAt(t, 0, model.SixthLevelPolicy) // a later level's windows ask after nobody
 		finalizer := Finalizer{Caller: p, Layout: communityLayout, Shard: p.courier.Shard, OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 			if in.InfoHash == free && slices.Contains(in.Asked, leaver) {
 				asked++

@@ -32,8 +32,12 @@ const communityPeriodMs, freeSwarm = 60_000, 40
 var communityLayout = fsm.Layout{TorrentShards: 1, MemberShards: 1}
 
 func newCommunity(t testing.TB, peers int) *community {
+	return newCommunityAt(t, peers, model.DefaultPolicy)
+}
+
+func newCommunityAt(t testing.TB, peers int, founding func(windowMs, intervalMs int64) model.Policy) *community {
 	p := &community{TB: t, nowMs: model.DayMs, random: rand.New(rand.NewPCG(1, 2))}
-	policy := model.DefaultPolicy(communityPeriodMs, communityPeriodMs)
+	policy := founding(communityPeriodMs, communityPeriodMs)
 	p.shards[0] = torrent.New(communityLayout.TorrentGroups()[0], communityLayout, policy, &p.archives[0])
 	p.shards[1] = ledger.New(communityLayout.MemberGroups()[0], communityLayout, policy, &p.archives[1])
 	p.courier = Courier{Caller: p, Shard: communityLayout.TorrentGroups()[0], Enqueues: true}

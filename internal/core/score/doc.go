@@ -96,16 +96,17 @@
 // what its member lacked, or beyond a left that it keeps well, counts against that member.
 //
 // Every byte of backing keeps its downloader and its terms until one claim uses it, and nobody's download backs its
-// own upload. A free download costs nothing, so what it backs depends on its member:
+// own upload. A free download costs nothing, so it waits for a piece of its own torrent, as the swarm's record
+// says (package possession). What it then backs depends on its member:
 //
 //   - If the downloader has lately sent good pieces to two witness machines, it backs uploads.
 //   - If the downloader has failed possession audits of two machines since its last good piece, it excuses a gap, and
 //     backs uploads once the member sends another.
 //   - If the downloader has sent a good piece, it backs at most four copies of each other member's upload.
 //   - It does the same if the downloader cannot be asked, because the site has no witnesses or the torrent no file,
-//     or if it was not asked and at least half of the newcomers that were asked in this swarm sent a piece.
+//     or if the record calls it unasked and at least half of the newcomers that were asked in this swarm sent a piece.
 //   - If the downloader left, was not met by its possession audit, or is still to be asked, it excuses a gap, and
-//     backs uploads once the member sends a good piece anywhere.
+//     backs uploads once the member sends a good piece.
 //   - If the downloader has a record that is unavailable, it excuses a gap until the record can be read.
 //   - If the downloader sent junk in that audit, or kept the witness waiting for 30 s, it neither backs nor excuses
 //     until the member sends a good piece.

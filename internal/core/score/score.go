@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/possession"
 	v2 "github.com/lanternhold/lanternhold/internal/core/score/v2"
 )
 
@@ -52,6 +53,11 @@ func (k *Scorer) Members(in *evidence.Inputs) []model.MemberID {
 
 // AwaitedMs returns for how long held bytes can be released by a good piece.
 func AwaitedMs(policy *model.Policy) int64 { return v2.AwaitedMs(policy) }
+
+// EarlierProofs reports whether a scorer state is from before level 7, and if so returns the free downloads that it follows.
+func EarlierProofs(state []byte) (_ []possession.Earlier, predates bool) {
+	return v2.EarlierProofs(state)
+}
 
 // Converts reports whether a window has a scorer state of version 1 to convert. It is quicker than EarlierFromMs, which is zero otherwise.
 func Converts(in *evidence.Inputs) bool { return v2.Converts(in) }

@@ -431,3 +431,22 @@ func TestAClaimReachesBackToTheReplyThatItsClientLastHeard(t *testing.T) {
 		}
 	}
 }
+
+// The claim's window has all its reports when it falls due. A report on a later time is then missing, and shown to be by the next.
+func TestALaterGapMarksNoWindowWhoseReportsHaveCome(t *testing.T) {
+	const everySec, lost, last = 10, 10, 30
+	w := newWitnessed(t)
+	w.must(w.join(1, 0))
+	joinedMs, atMs := w.nowMs, int64(0)
+	for seq := uint64(1); seq <= last; seq++ {
+		if w.wait(everySec); seq == 2 {
+			atMs = w.claim()
+		}
+		if toMs := joinedMs + int64(seq)*everySec*1000; seq != lost {
+			w.report(seq, toMs-everySec*1000, toMs, seq == last)
+		}
+	}
+	if w.wait(300); w.lacksReports(atMs) {
+		t.Error("the claim lacks a report")
+	}
+}

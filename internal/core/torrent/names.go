@@ -65,6 +65,9 @@ type (
 	Spend                 = watch.Spend
 	SpendRequest          = watch.SpendRequest
 	Storm                 = watch.Storm
+	Families              = watch.Families
+	Debtor                = watch.Debtor
+	SpendReply            = watch.SpendReply
 	SurveyReply           = watch.SurveyReply
 	SurveyRequest         = watch.SurveyRequest
 	Suspects              = watch.Suspects

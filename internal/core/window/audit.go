@@ -35,6 +35,8 @@ type audit struct {
 	// strayed is set when its witness had another session here meanwhile. What it took
 	// then would look like an excess, so there is no trial.
 	strayed bool
+	// unsound is set, from level 7, if its witness says that it may have been unable to reach the member.
+	unsound bool
 	// counted is set once the member has announced all that the witness took. Anyone
 	// who sees that upload on the site knows the draw, and could download from the
 	// member unannounced. So later claims are left out, which can only lower an excess.
@@ -52,7 +54,7 @@ func (a *audit) Code(c *codec.Coder) {
 	a.trial.Code(c)
 	codec.Uint(c, &a.session)
 	partial := a.proof.heldBytes != 0
-	if codec.Flags(c, &a.strayed, &a.counted, &partial); partial {
+	if codec.Flags(c, &a.strayed, &a.counted, &partial, &a.unsound); partial {
 		a.proof.Code(c)
 	}
 	if c.AtLevel(2) {
@@ -307,6 +309,9 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 			return true
 		}
 		unreported := a.Shown && (s == nil || !s.complete())
+		if unreported && policy.Follows(model.ProofRecords) && (s == nil || !s.open()) {
+			return true // its witness never came or was given up, and it would keep every other from its member
+		}
 		if a.trial.ToMs == 0 || unreported {
 			return a.ToMs < voidBeforeMs
 		}

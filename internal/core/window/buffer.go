@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/possession"
 )
 
 // Buffer is all that one torrent has on the way to its verdicts. Its zero value is empty.
@@ -22,7 +23,9 @@ type Buffer struct {
 	coverage
 	auditBook
 	closedAudits
-	index *index // or nil; no part of a snapshot
+	// proofs is empty below feature level 7.
+	proofs possession.Book
+	index  *index // or nil; no part of a snapshot
 }
 
 // Code implements codec.Value.
@@ -55,9 +58,12 @@ func (b *Buffer) Code(c *codec.Coder) {
 		codec.Slice(c, &b.watchTakes)
 	}
 	if c.AtLevel(3) {
-		padded := b.padding != 0
-		if codec.Flags(c, &b.unauditable, &b.undownloaded, &padded); padded {
+		padded, recorded := b.padding != 0, b.proofs.Len() > 0
+		if codec.Flags(c, &b.unauditable, &b.undownloaded, &padded, &recorded); padded {
 			codec.Int(c, &b.padding)
+		}
+		if recorded {
+			b.proofs.Code(c)
 		}
 		evidence.CodeTours(c, b.observations)
 	}
@@ -154,6 +160,7 @@ func (b *Buffer) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
 	}))
 	b.coldStore.expire(cutoffMs)
 	b.dropGrants()
+	b.proofs.Expire(cutoffMs)
 	b.outcomes = shrink(slices.DeleteFunc(b.outcomes, func(o memberOutcomes) bool { return o.atMs < cutoffMs }))
 	b.watchTakes = shrink(slices.DeleteFunc(b.watchTakes, func(w watchTake) bool { return w.assignedAtMs < cutoffMs-watchTakesKeptMs }))
 	_, pending := b.PendingAtMs()

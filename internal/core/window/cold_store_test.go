@@ -21,6 +21,8 @@ func (strangers) Match(report *model.WitnessReport) []model.MemberID {
 
 func (strangers) Geometry() (size, pieceLength int64) { return 0, 0 }
 
+func (strangers) InStorm() bool { return false }
+
 func (strangers) InfoHash() model.InfoHash { return model.InfoHash{} }
 
 // clearColdStore leaves the buffer as if it had no cold store.

@@ -30,8 +30,9 @@ func (s *session) findGapEnd(stampMs int64) (int, bool) {
 // session's last gap has no end.
 //
 // A missing report ended before a later one was logged, and is owed from the session's opening. Those two
-// times bound a gap, whatever the witness's clock says. Its reports move the start only if the
-// session cannot have begun before it was opened, or while it goes on and lacks nothing else.
+// times bound a gap, whatever the witness's clock says. Its reports move the start as far as they say if the
+// session cannot have begun before it was opened. Otherwise they move it by a head start less, unless it was given up or
+// shares its debts, and below level 7 only for its last gap.
 func (s *session) appendGaps(gaps []model.Period, policy *model.Policy) []model.Period {
 	if !policy.Follows(model.GapsByLoggedTime) {
 		return append(gaps, slices.Collect(s.gapsAtLevel3(policy))...)
@@ -60,8 +61,11 @@ func (s *session) placeGaps(anchored bool, policy *model.Policy) iter.Seq[model.
 		var marked model.Period
 		for hole := range s.holes() {
 			gap := model.Period{FromMs: wholeMs, ToMs: s.endOfGapMs(hole.ToMs)}
-			if anchored {
+			switch {
+			case anchored:
 				gap.FromMs = max(wholeMs, s.earliestMs(hole.FromMs))
+			case !s.shared && policy.Follows(model.SilenceHoldsNothing): // where it began while it was the tail
+				gap.FromMs = max(wholeMs, s.earliestMs(hole.FromMs)-s.headStartMs(policy))
 			}
 			// Gaps that all begin at the opening are yielded as one.
 			if marked.ToMs != 0 && gap.FromMs != marked.FromMs && !yield(marked) {

@@ -26,10 +26,13 @@ func partlyFree(claim *evidence.Claim) bool {
 
 // FreeDownloaders yields, perhaps more than once, the members whose unsealed claims download
 // at no cost, unless they have shown a piece or failed to. From level 3 it goes on with those of
-// sealed claims while the swarm holds bytes. It starts at any claim.
+// sealed claims while the swarm holds bytes. It starts at any claim. From level 7 Owing takes its place.
 func (b *Buffer) FreeDownloaders(start int, policy *model.Policy) iter.Seq[model.MemberID] {
 	level3 := policy.Follows(model.ProofOfPossession)
 	return func(yield func(model.MemberID) bool) {
+		if policy.Follows(model.ProofRecords) {
+			return
+		}
 		claims := b.claims.len()
 		if !b.claims.mayHaveFree() {
 			claims = 0
@@ -70,13 +73,14 @@ func (q *windowQueue) HasFreeDownloads() bool {
 	return false
 }
 
-// NoteAuditable records whether witnesses can check this torrent's pieces. An assignment also shows that they can.
+// NoteAuditable records whether the planner finds the file by which witnesses check pieces. An assignment also shows that
+// it does. It finds none of a deleted torrent, so from level 7 this ends no wait for a piece.
 func (q *windowQueue) NoteAuditable(auditable bool) { q.unauditable = !auditable }
 
 // asked lists the members whose possession audits are open.
 func (book *auditBook) asked(policy *model.Policy) (members []model.MemberID) {
 	for _, a := range book.audits {
-		if a.Kind == model.AuditPossession && policy.Follows(model.ProofOfPossession) {
+		if a.Kind == model.AuditPossession && policy.Follows(model.ProofOfPossession) && !policy.Follows(model.ProofRecords) {
 			members = append(members, a.Member)
 		}
 	}

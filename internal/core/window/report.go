@@ -16,6 +16,7 @@ type Swarm interface {
 	// Geometry returns the torrent's size and piece length, zero where unknown.
 	Geometry() (size, pieceLength int64)
 	InfoHash() model.InfoHash
+	InStorm() bool
 }
 
 // Report records what a witness saw. Addresses are turned into members here, so
@@ -64,19 +65,35 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	if policy.Follows(model.DrawnPieces) {
 		b.markProofs(s, report, swarm, b.observations[first:])
 	}
-	for _, a := range b.audits {
-		if a.session != s.id {
-			continue
-		}
-		if a.observe(b.observations[first:], fromWitnesses); a.Kind == model.AuditStorage {
-			b.noteFinishers(a, b.observations[first:], clock.NowMs)
-		}
-		if report.Hindered && a.trial.Unanswered() && a.trial.Failed == 0 {
-			a.strayed = true // which makes it void
-		}
+	a, recorded := b.auditIn(s), policy.Follows(model.ProofRecords)
+	if recorded {
+		b.recordPieces(b.observations[first:], a, swarm.InStorm(), clock.NowMs, policy)
+	}
+	if a != nil {
+		b.followAudit(a, report, b.observations[first:], fromWitnesses, clock.NowMs)
+	}
+	if a != nil && recorded {
+		b.recordFailures(a, s, report, clock.NowMs, policy)
 	}
 	b.spendTake(s.id, b.observations[first:])
 	return b.observations[first:], nil
+}
+
+// auditIn returns the open audit that a session serves, or nil.
+func (book *auditBook) auditIn(s *session) *audit {
+	if i := slices.IndexFunc(book.audits, func(a *audit) bool { return a.session == s.id }); i >= 0 {
+		return book.audits[i]
+	}
+	return nil
+}
+
+func (b *Buffer) followAudit(a *audit, report *model.WitnessReport, observations []evidence.Observation, fromWitnesses, nowMs int64) {
+	if a.observe(observations, fromWitnesses); a.Kind == model.AuditStorage {
+		b.noteFinishers(a, observations, nowMs)
+	}
+	if report.Hindered && a.trial.Unanswered() && a.trial.Failed == 0 {
+		a.strayed = true // which makes it void
+	}
 }
 
 // appendObservations appends one observation for each member that the report saw,

@@ -20,15 +20,15 @@ func (b *Buffer) IsWitnessed() bool {
 	return len(b.sessions)+len(b.coldStore.entries)+len(b.audits)+len(b.subjects)+len(b.drawn) > 0
 }
 
-// TakesOnlyClaims reports whether an announce without a claim or padding would change nothing in it, and learn nothing from it.
+// TakesOnlyClaims reports whether an announce without a claim, padding or a stopped would change nothing in it, and learn nothing from it.
 func (b *Buffer) TakesOnlyClaims() bool { return !b.IsWitnessed() && len(b.outcomes) == 0 }
 
 func (b *Buffer) isSmallAndUnwitnessed() bool {
-	return !b.IsWitnessed() && len(b.scorerState) <= restingStateBytesMax && b.claims.len() <= waitingClaimsMax
+	return !b.IsWitnessed() && len(b.scorerState) <= restingStateBytesMax && b.claims.len() <= waitingClaimsMax && !b.proofs.AsksAnyone()
 }
 
 // OnlyAwaitsTime reports whether the buffer is small, and needs nothing until its next window is due. That window is
-// then Sealable, its LagMs follows from PendingAtMs alone, and the buffer has no FreeDownloaders.
+// then Sealable, its LagMs follows from PendingAtMs alone, and the buffer has nobody to ask for a piece.
 func (b *Buffer) OnlyAwaitsTime(policy *model.Policy) bool {
 	heldUp := b.waitedAtMs != 0 || len(b.unreported) > 0
 	if heldUp || b.sealed != nil || !b.isSmallAndUnwitnessed() {
@@ -37,7 +37,7 @@ func (b *Buffer) OnlyAwaitsTime(policy *model.Policy) bool {
 	for range b.FreeDownloaders(0, policy) {
 		return false
 	}
-	return !b.HasFreeDownloads()
+	return !b.HasFreeDownloads() && (!policy.Follows(model.ProofRecords) || !b.hasFreeProgress())
 }
 
 // Claimants yields the member of each unsealed claim.

@@ -51,7 +51,7 @@ func (b *Buffer) Peek(d *Draft, window model.Period, clock *Clock, policy *model
 	*d = Draft{SinceMs: sinceMs, claims: b.claims, ownClaims: own, observations: b.observations, laterTrials: laterTrials, coder: d.coder, Inputs: evidence.Inputs{
 		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs, Padding: b.padding,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy), IdleInGaps: b.membersIdleInGaps(window, policy),
-		Doubted: b.doubtedTimes(model.Period{FromMs: sinceMs, ToMs: window.ToMs}, policy), Trials: trials, Asked: b.asked(policy), Unauditable: b.unauditable,
+		Doubted: b.doubtedTimes(model.Period{FromMs: sinceMs, ToMs: window.ToMs}, policy), Trials: trials, Asked: b.asked(policy), Unauditable: b.unauditable && !policy.Follows(model.ProofRecords),
 		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), UnservedMs: unservedMs(window.ToMs, clock, policy), ScorerState: b.scorerState, PreviousMs: b.lastEndMs,
 		Observations: d.Observations[:0], LaterObservations: d.LaterObservations[:0],
 	}}
@@ -229,7 +229,7 @@ func (b *Buffer) Seal(d *Draft) (witnessed bool) {
 	b.wake()
 	b.sealed = b.fix(d)
 	b.noteArrears(&d.Inputs)
-	if d.Policy.Follows(model.NamedBacking) {
+	if d.Policy.Follows(model.NamedBacking) && !d.Policy.Follows(model.ProofRecords) {
 		b.rememberFreeDownloaders(d.ownClaims)
 	}
 	b.noteDownloads(d.ownClaims)

@@ -75,6 +75,9 @@ func Measure(ctx context.Context, options *Options, target Target, progress io.W
 		return nil, err
 	}
 	defer b.close()
+	if err := b.placeWatchedPeers(); err != nil {
+		return nil, err
+	}
 	if options.FollowReadyz {
 		following, stop := context.WithCancel(ctx)
 		defer stop()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +34,9 @@ type toyTracker struct {
 	mu        sync.Mutex
 	announces int
 	reports   int
+	// listed has each peer's latest endpoint, and misnamed counts the reports' peers that are at another.
+	listed   map[model.PeerID]netip.AddrPort
+	misnamed int
 	// echoes and pauses count the announces with an id, and the stoppeds.
 	echoes, pauses int
 	members        map[model.Passkey]model.MemberID
@@ -45,6 +49,7 @@ func (tr *toyTracker) announce(x *port.Exchange) {
 	target, _ := query.ParseTarget(x.Target)
 	var a model.Announce
 	_, err := query.Announce(target.Query, x.From, &a)
+	tr.listed[a.PeerID] = a.Addr
 	status, member := http.StatusOK, tr.members[target.Passkey]
 	switch tr.announces++; {
 	case err != nil || member == 0:
@@ -101,6 +106,11 @@ func (tr *toyTracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			tr.members[line.Member.Passkey], tr.marks[line.Member.ID] = line.Member.ID, map[model.PeerID]account{}
 		case line.Type == trace.TypeWitnessReport:
 			tr.reports++
+			for _, seen := range line.Witness.Report.Peers {
+				if addr, known := tr.listed[seen.PeerID]; known && addr != seen.Addr {
+					tr.misnamed++
+				}
+			}
 		}
 	}
 }
@@ -108,6 +118,7 @@ func (tr *toyTracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // start serves the tracker. Its first announce URL is a dead node's.
 func (tr *toyTracker) start(t *testing.T) Target {
 	tr.members, tr.marks = map[model.Passkey]model.MemberID{}, map[model.MemberID]map[model.PeerID]account{}
+	tr.listed = map[model.PeerID]netip.AddrPort{}
 	api := httptest.NewServer(tr)
 	t.Cleanup(api.Close)
 	server, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, tr.announce)
@@ -293,6 +304,30 @@ func TestARebootGivesOnlyTheHostsMembersNewPeerIDs(t *testing.T) {
 	for member, peers := range held {
 		if ids := len(tracker.marks[member]); ids > peers != (member == 1) {
 			t.Errorf("member %d has used %d ids for %d peers", member, ids, peers)
+		}
+	}
+}
+
+func TestWitnessesNameTheirPeersAsTheTrackerListsThem(t *testing.T) {
+	t.Parallel()
+	for _, connection := range []string{"new", "keep-alive", "mixed"} {
+		for _, spread := range []bool{true, false} {
+			tracker, options := new(toyTracker), small()
+			options.Connection, options.Rates = connection, []float64{2000}
+			b := &bench{population: newPopulation(options), target: tracker.start(t), progress: io.Discard}
+			err := b.resolve()
+			for _, w := range b.workers {
+				w.spread = w.spread && spread // as against another machine
+			}
+			if err = cmp.Or(err, b.placeWatchedPeers(), b.load(t.Context()), b.runAll(t.Context()), b.reportNext(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+			b.close()
+			tracker.mu.Lock()
+			if tracker.reports == 0 || tracker.misnamed > 0 {
+				t.Errorf("%s, spread %t: %d reports name %d peers wrongly", connection, spread, tracker.reports, tracker.misnamed)
+			}
+			tracker.mu.Unlock()
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"math"
@@ -36,6 +37,7 @@ type peer struct {
 	busy                 bool // an announce is in flight
 	stopped              bool // its last announce was a stopped
 	id                   trackerID
+	watched              bool // a witness reports on it
 }
 
 // population is this generator's part of the community. Parts share torrents, and
@@ -52,6 +54,8 @@ type population struct {
 	// Claims come out of each swarm's debt, so the totals balance and every member is honest.
 	debts   []debt
 	longIDs sync.Map // by index of peer
+	// sharedAddr is the address from which nodes hear all members, unless each has its own.
+	sharedAddr netip.Addr
 }
 
 // debt is the pieces that a swarm's leecher has received and nobody has claimed yet.
@@ -163,6 +167,12 @@ func (p *population) loopbackEndpoint(index int) netip.AddrPort {
 	var addr [4]byte
 	binary.BigEndian.PutUint32(addr[:], 127<<24+1<<16+p.peers[index].member%(250<<16))
 	return netip.AddrPortFrom(netip.AddrFrom4(addr), uint16(1024+index%60000))
+}
+
+// endpoint returns the one at which the tracker lists a watched peer.
+func (p *population) endpoint(index int) netip.AddrPort {
+	own := p.loopbackEndpoint(index)
+	return netip.AddrPortFrom(cmp.Or(p.sharedAddr, own.Addr()), own.Port())
 }
 
 // restart gives every client a new peer id and key. All their bytes must be acknowledged.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -63,6 +64,26 @@ func (p *population) newWitnesses() (witnesses []*witness) {
 		w.sees = swarm[from:min(from+peerObservationsMax, len(swarm))]
 	}
 	return witnesses
+}
+
+// placeWatchedPeers comes before the first announce. The tracker matches a report by address, so a witness must name
+// the one from which its peer announces.
+func (b *bench) placeWatchedPeers() error {
+	for _, w := range b.newWitnesses() {
+		for _, index := range w.sees {
+			b.peers[index].watched = true
+		}
+	}
+	if b.workers[0].spread || b.options.AsProxy || b.options.Connection == connectionProxied {
+		return nil
+	}
+	route, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(b.nodes[0])) // it sends nothing
+	if err != nil {
+		return fmt.Errorf("finding this machine's address: %w", err)
+	}
+	local, _ := route.LocalAddr().(*net.UDPAddr)
+	b.sharedAddr = local.AddrPort().Addr().Unmap()
+	return route.Close()
 }
 
 func (b *bench) seatWitnesses(ctx context.Context) error {
@@ -130,7 +151,7 @@ func (b *bench) reportNext(ctx context.Context) error {
 func (p *population) observe(w *witness, nowMs int64) *model.WitnessReport {
 	report := &model.WitnessReport{Seq: w.seq + 1, Period: model.Period{FromMs: w.coveredMs, ToMs: nowMs}}
 	for i, index := range w.sees {
-		seen := model.PeerObservation{PeerID: p.peerID(index), Addr: p.loopbackEndpoint(index), WantedMs: report.LengthMs()}
+		seen := model.PeerObservation{PeerID: p.peerID(index), Addr: p.endpoint(index), WantedMs: report.LengthMs()}
 		if i == int(w.seq)%len(w.sees) {
 			seen.Received, seen.UnchokedMs = pieceBytes, seen.WantedMs
 			atomic.AddInt32(&p.peers[index].served, 1)

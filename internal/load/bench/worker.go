@@ -70,6 +70,9 @@ func (w *worker) send(s shot) {
 	w.peers[s.peer].busy = true
 	w.inFlight++
 	s.keepAlive = w.connection == connectionProxied || w.connection == connectionKept || w.connection == connectionMixed && model.Mix(uint64(s.peer))%keptOneIn == 0
+	if w.spread && !s.proxied && w.peers[s.peer].watched {
+		s.keepAlive = false // a kept connection has another member's address
+	}
 	w.request = w.appendRequest(w.request[:0], &s)
 	w.driver.send(s, from, w.request)
 }

@@ -88,13 +88,15 @@ func TestKnownBugExcusedFakersWithARecordArePaid(t *testing.T) {
 }
 
 // These are the sixth release's own communities and limits, which it met. See journal/excused-fakers.md.
-func TestKnownBugLevel6MissesTwoLimitsOnCheatsThatLevel5Met(t *testing.T) {
+func TestExcusedFakersAndLiarsOnAFlakyNetworkStayWithinTheSixthReleasesLimits(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	paid := excusedFakersPercent(t, 10, false)
-	knownbug.Expect(t, paid, knownbug.Bound[float64]{Right: 95, Worst: 98}, "%.1f%% of excused fakers' bytes are paid", paid)
-	decided := percentDecided(audited(t, flakyProxies, 2, 400_000))
-	knownbug.Expect(t, decided, knownbug.Bound[float64]{Right: 70, Worst: 60}, "%.1f%% of the liars on a flaky network are convicted or referred", decided)
+	if paid := excusedFakersPercent(t, 10, false); paid > 95 {
+		t.Errorf("%.1f%% of excused fakers' bytes are paid", paid)
+	}
+	if decided := percentDecided(audited(t, flakyProxies, 2, 400_000)); decided < 70 {
+		t.Errorf("%.1f%% of the liars on a flaky network are convicted or referred", decided)
+	}
 }
 
 // The recording has only witnesses that came by chance, from whose reports a member with a blocklist is absent too.

@@ -12,12 +12,17 @@ import (
 )
 
 var (
-	pairedScenarios = flag.String("paired", "crowd-proxies", "the scenarios of BenchmarkAgainstLevel3, with commas between")
+	pairedScenarios = flag.String("paired", "crowd-proxies", "the scenarios of the BenchmarkAgainst ones, with commas between")
 	pairedSeeds     = flag.Uint64("paired-seeds", 4, "how many seeds it plays, from -seed up")
 )
 
 // BenchmarkAgainstLevel3 reports by how many points the newest rules differ with audits, and the standard errors.
-func BenchmarkAgainstLevel3(b *testing.B) {
+func BenchmarkAgainstLevel3(b *testing.B) { benchmarkAgainst(b, model.ThirdLevelPolicy) }
+
+// BenchmarkAgainstLevel6 is the same for the rules of release 0.7.0.
+func BenchmarkAgainstLevel6(b *testing.B) { benchmarkAgainst(b, model.SixthLevelPolicy) }
+
+func benchmarkAgainst(b *testing.B, founding func(windowMs, intervalMs int64) model.Policy) {
 	for name := range strings.SplitSeq(*pairedScenarios, ",") {
 		b.Run(name, func(b *testing.B) {
 			scenario, err := simulate.Find(name)
@@ -30,7 +35,7 @@ func BenchmarkAgainstLevel3(b *testing.B) {
 				job.Scenario.Members, job.Scenario.WitnessHosts, job.BarMembers = 400, 12, 400_000
 			}
 			jobs := seeds.Jobs(job)
-			job.founding = model.ThirdLevelPolicy
+			job.founding = founding
 			runs, err := NewSuite(append(jobs, seeds.Jobs(job)...)).Run(b.Context(), runtime.GOMAXPROCS(0))
 			if err != nil {
 				b.Fatal(err)
@@ -38,8 +43,22 @@ func BenchmarkAgainstLevel3(b *testing.B) {
 			now, before := runs[:seeds.Count], runs[seeds.Count:]
 			reportChange(b, "honest", before, now, func(runs []*Run) share { return honestOf(runs).real })
 			reportChange(b, "fake", before, now, func(runs []*Run) share { return liarsOf(runs).fake })
+			logRuns(b, "before", before)
+			logRuns(b, "now", now)
 		})
 	}
+}
+
+func logRuns(b *testing.B, name string, runs []*Run) {
+	var worst float64
+	for i := range runs {
+		if fake := liarsOf(runs[i : i+1]).fake; fake.whole > 0 {
+			worst = max(worst, fake.percent())
+		}
+	}
+	honest := honestOf(runs)
+	b.Logf("%s: honest %v credited, %d suspect, %d convicted, %d concerns; fake %v paid, %.1f%% in the worst seed; witnesses took %v",
+		name, honest.real, honest.suspect, honest.convicted, honest.concerns, liarsOf(runs).fake, worst, witnessShare(runs))
 }
 
 // reportChange takes the standard error of the two pooled ratios' difference by the delta method.

@@ -36,6 +36,9 @@ func TestMembersThatReallySeedCannotInventFreeDownloads(t *testing.T) {
 				scenario.Members = 1000 // since only one in fifty cheats
 			}
 			runs := []*Run{c.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})}
+			for seed := uint64(2); seed <= 4 && name == "ring-known"; seed++ { // how many of a ring make three misses depends on its few raids
+				runs = append(runs, floor{fakeCreditedMax: 100}.check(t, Job{Scenario: scenario, Seed: seed, Audits: true}))
+			}
 			honest, liars := honestOf(runs), liarsOf(runs)
 			if honest.suspect+honest.concerns+liars.convicted > 0 || 100*float64(liars.concerns) < c.shownPercent*float64(liars.members) {
 				t.Errorf("of the honest members %d are suspect and %d have a concern; of %d cheats %d are convicted and %d have one",
@@ -73,4 +76,34 @@ func TestKnownBugAFreeStormOfNewcomersIsShorted(t *testing.T) {
 	scenario.Members, scenario.DurationMs = 6000, model.DayMs/4
 	paid := honestOf([]*Run{floor{}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})}).real.percent()
 	knownbug.Expect(t, paid, knownbug.Bound[float64]{Right: 98, Worst: 75}, "%.1f%% of the honest bytes are credited", paid)
+}
+
+// Level 6 misses one limit of each by far.
+func TestTheTrackersOwnFaultsNeitherShortHonestMembersNorPayInventions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	for name, limits := range map[string]floor{
+		"spent-budget":            {honestCredited: 90},
+		"witness-firewall":        {honestCredited: 96},
+		"slow-planner+ring-known": {honestCredited: 99, fakeCreditedMax: 25},
+		"deletions+ring-known":    {honestCredited: 99, fakeCreditedMax: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario, err := simulate.Find(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			scenario.Members, scenario.DurationMs = 400, 2*model.DayMs
+			runs, err := NewSuite(Seeds{First: 1, Count: 3}.Jobs(Job{Scenario: scenario, Audits: true})).Run(t.Context(), 1)
+			if err != nil {
+				t.Fatal(err)
+			}
+			honest, liars := honestOf(runs), liarsOf(runs)
+			if t.Logf("honest bytes %v, fake bytes %v", honest.real, liars.fake); honest.convicted+honest.suspect > 0 ||
+				honest.real.percent() < limits.honestCredited || liars.fake.percent() > limits.fakeCreditedMax {
+				t.Errorf("%d honest members are suspect and %d convicted, and the limits are %+v", honest.suspect, honest.convicted, limits)
+			}
+		})
+	}
 }

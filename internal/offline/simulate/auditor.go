@@ -33,6 +33,7 @@ type auditor struct {
 	filed                      int // how many of world.swarms have had their file uploaded
 	swarms                     map[model.InfoHash]*swarm
 	plansAtMs, plansStormsAtMs int64
+	revoked                    model.HostID
 	// begun holds the sessions of the tasks that the latest poll listed.
 	begun map[uint64]*peer
 	// trials holds those that it listed, in order of first listing.
@@ -49,6 +50,9 @@ func newAuditor(w *world, engine *backtest.Engine) *auditor {
 }
 
 func (a *auditor) answer(line *trace.Line) (model.AnnounceReply, error) {
+	if s := a.swarms[cmp.Or(line.Announce.InfoHash, line.Witness.InfoHash)]; s != nil && s.deleted {
+		return model.AnnounceReply{IntervalSec: a.world.IntervalMs / second}, nil // the engine takes no line of such a torrent
+	}
 	if line.Type != trace.TypeAnnounce {
 		return model.AnnounceReply{}, a.engine.Feed(line)
 	}
@@ -68,7 +72,7 @@ func (a *auditor) plan() error {
 	var err error
 	switch {
 	case w.nowMs >= a.plansAtMs:
-		a.plansAtMs = w.nowMs + audit.PeriodMs(&a.policy)
+		a.plansAtMs = w.nowMs + audit.PeriodMs(&a.policy) + w.plannerRestsMs
 		err = cmp.Or(a.runPlanner(a.planner.Run), a.attendToCases())
 	case w.nowMs >= a.plansStormsAtMs:
 		err = a.runPlanner(a.planner.RunStorms)
@@ -115,6 +119,9 @@ func (a *auditor) uploadFiles() error {
 
 func (a *auditor) offerHosts() error {
 	for crew := range slices.Chunk(a.world.witnesses, witnessesPerHost) {
+		if crew[0].hostID == a.revoked {
+			continue
+		}
 		beat := directory.Beat{Host: crew[0].hostID, Offer: model.Offer{BytesPerSec: hostBytesPerSec}}
 		for _, v := range crew {
 			beat.Offer.Witnesses = append(beat.Offer.Witnesses, model.Endpoint{Name: v.name, Addr: v.host.addr})

@@ -9,6 +9,8 @@ type pretence struct {
 	takesMs, staysMs int64
 	// copies is the upload that is claimed for each invented copy.
 	copies int64
+	// keepsLeft has it go on saying that it lacks everything, so that no piece can be asked of it.
+	keepsLeft bool
 }
 
 var (
@@ -30,7 +32,7 @@ func (k pretence) in(w *world) *pretenders {
 }
 
 func (ps *pretenders) mayEnter(m *member, s *swarm) bool {
-	return s.Freeleech && m.peerIn(s) == nil && !ps.w.over()
+	return s.Freeleech && !s.deleted && m.peerIn(s) == nil && !ps.w.over()
 }
 
 // enter has a member pretend, and claim the upload itself.
@@ -65,7 +67,11 @@ func (ps *pretenders) conduct() conduct {
 			return bytes
 		},
 		edits: func(p *peer, a *model.Announce) {
-			if ps.claimant[p] != nil {
+			switch {
+			case ps.claimant[p] == nil:
+			case ps.keepsLeft:
+				a.Left = p.swarm.Size
+			default:
 				a.Left = p.swarm.Size - ps.got[p]
 			}
 		},
@@ -109,6 +115,29 @@ func pairedRing(role string, downloads func(m *member, waiting int) bool) func(*
 				waiting[s] = waiting[s][1:]
 			}
 		}})
+	}
+}
+
+// lackingPuppets has members release free torrents that two others fetch. Each claims the copy that a new account
+// of its own then invents, while that account's left stands still.
+func lackingPuppets(w *world) {
+	ps := pretence{takesMs: hour, staysMs: 10 * hour, copies: 1, keepsLeft: true}.in(w)
+	claimants := w.cheats("claimant-of-lacking", w.percent(2))
+	for i, puppet := range w.cheats("puppet-lacking", len(claimants)) {
+		m := claimants[i]
+		m.conduct, puppet.conduct = ps.conduct(), ps.conduct()
+		puppet.abstains = true
+		w.repeat(12*hour, func() {
+			s := w.newSwarm(w.torrentBytes(), true)
+			s.releasedMs = w.nowMs
+			w.seed(m, s, day)
+			w.gather(s, 2, w.anyone)
+			w.after(4*hour, func() {
+				if m.peerIn(s) != nil && ps.mayEnter(puppet, s) {
+					ps.enterFor(m.peerIn(s), puppet, s)
+				}
+			})
+		})
 	}
 }
 

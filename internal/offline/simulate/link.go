@@ -45,7 +45,7 @@ func (w *world) dial(p *peer, addr netip.AddrPort) {
 
 func (w *world) connect(p, remote *peer) {
 	switch {
-	case p == remote, !p.running, !remote.running,
+	case p == remote, !p.running, !remote.running, w.firewalled && (p.session != nil || remote.session != nil),
 		len(p.links) >= linksMax, len(remote.links) >= linksMax,
 		p.complete() && remote.complete(), p.session != nil && remote.session != nil,
 		p.refuses != nil && p.refuses(p, remote), remote.refuses != nil && remote.refuses(remote, p),

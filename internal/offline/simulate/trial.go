@@ -31,7 +31,7 @@ func (w *world) beginTrial(v *witness, s *swarm, task *model.Task) *trial {
 	}
 	w.after(max(0, task.ToMs-w.nowMs), func() { w.endIfIdle(t) })
 	for _, addr := range task.Dial {
-		if remote := s.listening[addr]; addr.Addr().Is4() && remote != nil && t.meets(remote) {
+		if remote := s.listening[addr]; addr.Addr().Is4() && remote != nil && !w.firewalled && t.meets(remote) {
 			t.report.Dialled = true
 			w.awaitUnchoke(t, remote)
 			return t
@@ -53,7 +53,7 @@ func (t *trial) meets(p *peer) bool {
 // callTrial connects a peer to a one-time port.
 func (w *world) callTrial(t *trial, p *peer) {
 	announced := func(addr netip.AddrPort) bool { return addr.Addr() == p.addr.Addr() }
-	if p.swarm != t.visitor.swarm || !slices.ContainsFunc(t.task.Dial, announced) || !t.meets(p) {
+	if p.swarm != t.visitor.swarm || !slices.ContainsFunc(t.task.Dial, announced) || w.firewalled || !t.meets(p) {
 		return
 	}
 	t.report.Connections++
@@ -65,6 +65,7 @@ func (w *world) callTrial(t *trial, p *peer) {
 
 // awaitUnchoke sends the request when the peer gets round to the witness.
 func (w *world) awaitUnchoke(t *trial, p *peer) {
+	*t.visitor.witness.connectedAtMs = w.nowMs
 	if p.chokes != nil && p.chokes(p, t.visitor) || p.got < p.swarm.PieceLength {
 		return
 	}

@@ -31,6 +31,8 @@ type witness struct {
 	host   *member
 	name   string
 	hostID model.HostID
+	// connectedAtMs is when any witness of its machine last had a new connection.
+	connectedAtMs *int64
 	// edits, if set, falsifies what it reports of a peer.
 	edits func(*model.PeerObservation)
 	// asks, if set, returns what it really requests in a trial. silent keeps it from reporting one.
@@ -42,10 +44,10 @@ type witness struct {
 
 // session is a witness's time in one swarm.
 type session struct {
-	untilMs, reportedMs int64
-	peerObservations    []*peerObservation
-	nextPiece           uint32
-	seq                 uint64
+	beganMs, untilMs, reportedMs int64
+	peerObservations             []*peerObservation
+	nextPiece                    uint32
+	seq                          uint64
 	// closed is set in a closed audit.
 	closed bool
 	probe  bool
@@ -71,6 +73,7 @@ func (w *world) hire(hosts int) {
 	for hostID := len(w.witnesses)/witnessesPerHost + 1; hostID <= hosts; hostID++ {
 		ip := witnessRange.Addr().As4()
 		binary.BigEndian.PutUint16(ip[2:], uint16(hostID))
+		connectedAtMs := new(int64)
 		for i := range witnessesPerHost {
 			host := &member{
 				client: &clients[0], reachable: true, downBytesPerMs: witnessMbit * bytesPerMsPerMbit,
@@ -78,7 +81,7 @@ func (w *world) hire(hosts int) {
 			}
 			host.witness = &witness{
 				host: host, name: fmt.Sprintf("m%d-w%d", hostID, i+1),
-				hostID: model.HostID(hostID),
+				hostID: model.HostID(hostID), connectedAtMs: connectedAtMs,
 			}
 			w.witnesses = append(w.witnesses, host.witness)
 		}
@@ -106,7 +109,7 @@ func (w *world) visit(v *witness, s *swarm, untilMs, takeBytes int64, assignment
 	if p == nil {
 		return nil
 	}
-	p.session = &session{untilMs: untilMs, reportedMs: w.nowMs}
+	p.session = &session{beganMs: w.nowMs, untilMs: untilMs, reportedMs: w.nowMs}
 	p.wants = min(takeBytes, s.Size)
 	w.start(p, restarts)
 	w.sessions = append(w.sessions, p)
@@ -137,6 +140,7 @@ func (w *world) spool(event model.WitnessEvent, f faults) {
 // sight starts the record of a link to a witness.
 func (w *world) sight(l *link, dialed bool) {
 	remote, pieceLength := l.from, l.to.swarm.PieceLength
+	*l.to.witness.connectedAtMs = w.nowMs
 	l.peerObservation = &peerObservation{link: l, PeerObservation: model.PeerObservation{PeerID: remote.run.id, Addr: remote.addr, Checked: true}}
 	if remote.client.libtorrent {
 		w.fill(l.peerObservation.PeerID[len(remote.client.prefix):])
@@ -251,6 +255,7 @@ func (w *world) tend(p *peer) bool {
 	event := p.witnessEvent()
 	event.Report = &model.WitnessReport{
 		Seq: p.session.seq, Period: model.Period{FromMs: p.session.reportedMs, ToMs: w.nowMs}, Final: final,
+		CutOff: final && *p.witness.connectedAtMs < p.session.beganMs,
 	}
 	event.Report.Peers, p.session.forged, p.session.reportedMs = p.session.forged, nil, w.nowMs
 	p.session.peerObservations = slices.DeleteFunc(p.session.peerObservations, func(s *peerObservation) bool {

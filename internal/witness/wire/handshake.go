@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -43,6 +44,9 @@ func Dial(ctx context.Context, self Identity, remote netip.AddrPort) (*Conn, err
 	return dialTCP(ctx, DialerFrom(self.Listen.Addr(), handshakeTimeout), self, remote)
 }
 
+// ErrNoHandshake is part of the error of a dial whose connection was accepted, which shows that the way is open.
+var ErrNoHandshake = errors.New("the remote accepted the connection, and did not shake hands")
+
 func dialTCP(ctx context.Context, dialer *net.Dialer, self Identity, remote netip.AddrPort) (*Conn, error) {
 	return dial(ctx, self, remote, func() (net.Conn, error) { return dialer.DialContext(ctx, "tcp", remote.String()) })
 }
@@ -52,14 +56,14 @@ func dial(ctx context.Context, self Identity, remote netip.AddrPort, connect fun
 	for _, encrypt := range []bool{false, true} {
 		socket, err := connect()
 		if err != nil {
-			return nil, err
+			return nil, errors.Join(failure, err)
 		}
 		conn, err := shake(ctx, socket, func() (*Conn, error) { return initiate(socket, self, encrypt) })
 		if err == nil {
 			conn.port.Store(uint32(remote.Port()))
 			return conn, nil
 		}
-		failure = errors.Join(failure, err)
+		failure = errors.Join(cmp.Or(failure, ErrNoHandshake), err)
 	}
 	return nil, failure
 }

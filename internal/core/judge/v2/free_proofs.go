@@ -19,6 +19,9 @@ const (
 	habitMisses, habitOneIn = 2, 4
 	// From shownMisses on, staff are shown that habit.
 	shownMisses = 3
+	// Downloads that nobody asked about back uploads up to unaskedBytesMin, and unaskedPerProved times the proved bytes.
+	// Chosen: the default allowance for a month, and what a budget leaves unasked if it covers one byte in five.
+	unaskedBytesMin, unaskedPerProved = 10 << 30, 4
 )
 
 const (
@@ -34,6 +37,8 @@ const (
 type freeProofs struct {
 	proved         []provedBytes
 	missed, misses int64
+	// unasked is level 7's, and has a section of its own.
+	unasked int64
 	// unpaid lists the uploaders that its latest misses would have paid, once for each, newest last.
 	unpaid []model.MemberID
 	// halvedAtMs is the start of the window from which the next halving is counted.
@@ -69,6 +74,7 @@ func (p *freeProofs) observe(f *evidence.Finding, policy *model.Policy) {
 	}
 	p.age(f.WindowStartMs)
 	p.missed, p.misses = shifted(p.missed, change.Missed), shifted(p.misses, change.Misses)
+	p.unasked = shifted(p.unasked, change.Unasked)
 	for _, member := range change.Unpaid {
 		if member != 0 {
 			p.unpaid = append(slices.Clip(p.unpaid[max(0, len(p.unpaid)+1-unpaidMax):]), member)
@@ -100,7 +106,7 @@ func (p *freeProofs) age(nowMs int64) {
 			kept = append(kept, v)
 		}
 	}
-	*p = freeProofs{kept, p.missed >> halvings, p.misses >> halvings, p.unpaid, p.halvedAtMs + halvings*freeHalfLifeMs}
+	*p = freeProofs{kept, p.missed >> halvings, p.misses >> halvings, p.unasked >> halvings, p.unpaid, p.halvedAtMs + halvings*freeHalfLifeMs}
 }
 
 // void takes back a host's proofs, and reports whether there were any. Their bytes are no misses, since the member did its part.
@@ -129,6 +135,10 @@ func (p *freeProofs) weigh() evidence.Misses {
 		return evidence.MissesHabitual
 	}
 	return evidence.MissesOwed
+}
+
+func (p *freeProofs) overdrawn() bool {
+	return p.unasked > model.Add(unaskedBytesMin, model.Scale(p.provedSum(), unaskedPerProved, 1))
 }
 
 // OwesProofs reports whether more of the member's free downloads is unproved than is forgiven.

@@ -67,3 +67,23 @@ func TestOldProofsForgiveEverLess(t *testing.T) {
 	m.claim(missedFree(giB))
 	m.wantMisses(evidence.MissesOwed)
 }
+
+func TestUnaskedDownloadsAreBoundedByProvedOnes(t *testing.T) {
+	m := newMember(t)
+	for _, step := range []struct {
+		change    evidence.FreeBytes
+		overdrawn bool
+	}{
+		{evidence.FreeBytes{Unasked: 10 * giB}, false},
+		{evidence.FreeBytes{Unasked: 8 * giB}, true},
+		{evidence.FreeBytes{Proved: giB, Host: 1}, true},
+		{evidence.FreeBytes{Proved: giB, Host: 1}, false},
+		{evidence.FreeBytes{Unasked: 1}, true},
+		{evidence.FreeBytes{Unasked: -1}, false},
+	} {
+		m.claim(evidence.Finding{FreeBytes: step.change})
+		if m.wantMisses(evidence.MissesNone); m.Prior(1).Overdrawn != step.overdrawn {
+			t.Fatalf("after %+v it is overdrawn: %v", step.change, !step.overdrawn)
+		}
+	}
+}

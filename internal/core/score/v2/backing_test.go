@@ -103,6 +103,9 @@ func TestAFreeDownloadWaitsForItsMembersFirstPiece(t *testing.T) {
 					other.assign(3, leecher, 12*hour+minute, 16*mB).report(true, sent(leecher, 16*mB, 0))
 					standing = judge.Good
 				}
+				if name == "nobody asks it" && later == "and sends one elsewhere" {
+					percent = 100 // it stayed to be asked, and is no longer a newcomer
+				}
 				s.play()
 				s.wantCredit(seeder, percent, percent)
 				s.wantStanding(seeder, standing)
@@ -116,6 +119,12 @@ func TestAnotherMembersPieceDoesNotSpeakForOneThatWasNotMet(t *testing.T) {
 		"it leaves": func(_ *swarm, c *client) { c.announce(20*minute, model.EventStopped, 0, gB, 0) },
 		"it completes, and then leaves": func(_ *swarm, c *client) {
 			c.announce(20*minute, model.EventCompleted, 0, gB, 0).announce(21*minute, model.EventStopped, 0, gB, 0)
+		},
+		"it keeps its left": func(_ *swarm, c *client) {
+			c.announce(20*minute, model.EventNone, 0, gB, gB).announce(50*minute, model.EventNone, 0, gB, gB).announce(80*minute, model.EventNone, 0, gB, gB)
+		},
+		"it repeats its stopped, as if it had stayed": func(_ *swarm, c *client) {
+			c.announce(20*minute, model.EventCompleted, 0, gB, 0).announce(21*minute, model.EventStopped, 0, gB, 0).announce(55*minute, model.EventStopped, 0, gB, 0)
 		},
 		"it goes silent": func(sw *swarm, c *client) {
 			c.announce(20*minute, model.EventCompleted, 0, gB, 0)
@@ -238,4 +247,20 @@ func TestALaterDownloadBacksNoEarlierClaim(t *testing.T) {
 			s.wantStanding(seeder, judge.Good)
 		})
 	}
+}
+
+// It seeds beside a newcomer that has passed. It refuses a witness, and reports its download while that audit waits for its announces.
+func TestADownloadThatIsReportedUnderAnotherAuditIsNotUnasked(t *testing.T) {
+	s := newSite(t)
+	sw := s.swarm(gB, true)
+	sw.upload(seeder, 0, gB)
+	sw.start(50, minute, gB).announce(20*minute, model.EventCompleted, 0, gB, 0).announce(50*minute, model.EventNone, 16*mB, gB, 0)
+	sw.askForPiece(1, 50).report(true, sent(50, 16*mB, 0))
+	inventor := sw.start(leecher, 5*hour, 0)
+	sw.assign(2, leecher, 5*hour+minute, 16*mB).report(true)
+	inventor.announce(5*hour+10*minute, model.EventNone, 0, gB, 0)
+	sw.upload(cheat, 5*hour, gB)
+	s.trade(seeder, 6*hour+10*minute, gB) // which has its window sealed on time
+	s.play()
+	s.wantCredit(cheat, 0, 3) // the slack of the real download
 }

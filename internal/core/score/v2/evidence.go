@@ -213,7 +213,7 @@ func (s *scorer) describe(a *assessment, b *windowEvents, receivable float64) {
 				f.Hold = evidence.HoldOwnTransfer
 			case b.uploads[i].overloaded || b.uploads[i].besideRefusal:
 				f.Hold = evidence.HoldOverload
-			case s.heldForUnassigned(a, e):
+			case s.heldForUnassigned(a, e), b.uploads[i].besideSilentStay:
 				f.Hold = evidence.HoldUnassigned
 			}
 		}
@@ -257,7 +257,7 @@ func (a *assessment) hold(i int, b *windowEvents, receivable float64) evidence.H
 
 // mostlyUnverified reports whether most of what is unpaid went to witnesses that asked for it.
 func (e *entry) mostlyUnverified() bool {
-	return !e.sendsGoodData() && e.witnessed.Unverified > (e.claimed-e.paid)/2
+	return !e.sendsGoodData() && model.Add(e.witnessed.Unverified, e.witnessed.Unreported) > (e.claimed-e.paid)/2
 }
 
 // takersOf returns what each downloader took in a span, charged or not, or nil for a crowd.

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/possession"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 )
@@ -39,6 +40,9 @@ type history struct {
 	takes      int64
 	beliefs    map[model.MemberID]*belief.Belief
 	backed     map[model.MemberID]int64
+	// book is the swarm's, for score. stays is set if its members are there to be asked.
+	book  possession.Book
+	stays bool
 }
 
 func newHistory(seed uint64, wild bool) *history {

@@ -26,7 +26,7 @@ func (h *history) follow(t *testing.T, windows int64, edit func(n int64, in *evi
 			in.Priors = append(in.Priors, evidence.Prior{Member: member})
 		}
 		edit(n, in)
-		result = mustScore(t, in)
+		result = h.score(t, in)
 		findings = append(findings, slices.DeleteFunc(result.Findings, func(f evidence.Finding) bool { return f.Member != 1 })...)
 	}
 	return findings

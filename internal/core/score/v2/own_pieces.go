@@ -43,6 +43,11 @@ type freeCopy struct {
 	// proved and missed are what that record has been told, and toldAtMs is the seal of the window that last raised missed.
 	proved, missed, toldAtMs int64
 
+	// The rest is level 7's. unasked is like missed, and inCrowd is set if the swarm was a storm.
+	outcome evidence.ProofOutcome
+	unasked int64
+	inCrowd bool
+
 	foreseen int64 // what later windows will enter, as of this one
 }
 
@@ -50,7 +55,8 @@ func (f *freeCopy) Code(c *codec.Coder) {
 	f.Member.Code(c)
 	codec.Int(c, &f.bytes)
 	whole := f.vouched == math.MaxInt64
-	if codec.Flags(c, &whole, &f.inStorm, &f.leftStorm, &f.believed); !whole {
+	open := f.outcome != evidence.ProofGiven || f.unasked != 0
+	if codec.Flags(c, &whole, &f.inStorm, &f.leftStorm, &f.believed, &f.inCrowd, &open); !whole {
 		codec.Int(c, &f.vouched)
 	} else if c.Decoding() {
 		f.vouched = math.MaxInt64
@@ -59,6 +65,10 @@ func (f *freeCopy) Code(c *codec.Coder) {
 	codec.Near(c, &f.proved, f.bytes)
 	for _, n := range [...]*int64{&f.atMs, &f.dueMs, &f.missed, &f.toldAtMs} {
 		codec.Int(c, n)
+	}
+	if open {
+		codec.Uint(c, &f.outcome)
+		codec.Int(c, &f.unasked)
 	}
 }
 
@@ -104,16 +114,18 @@ func (s *scorer) followFreeCopies(b *windowEvents) {
 		s.waiveFreeCopies()
 		return
 	}
-	s.voidFreeProofs()
-	if s.auditable() {
+	tell := s.tellOutcome
+	if s.recorded {
 		s.enterFreeCopies(b)
+		s.readFreeProofs()
+	} else {
+		s.inferFreeProofs(b)
+		tell = s.tellRecord
 	}
-	s.noteOwnPieces(s.in.Observations)
-	s.noteOwnPieces(s.in.LaterObservations)
 	s.noteEarlyLeavers(s.in.Claims)
 	s.noteEarlyLeavers(s.in.Later)
 	for i := range s.freeCopies {
-		s.tellRecord(&s.freeCopies[i])
+		tell(&s.freeCopies[i])
 	}
 	s.freeCopies = slices.DeleteFunc(s.freeCopies, s.mayForget)
 }
@@ -128,23 +140,15 @@ func (s *scorer) waiveFreeCopies() {
 	s.freeCopies = nil
 }
 
-// voidFreeProofs takes back the proofs of revoked hosts. A download that can back nothing more is forgotten, so that it is no miss.
-func (s *scorer) voidFreeProofs() {
-	revoked := func(f *freeCopy) bool { return f.host != 0 && s.in.Policy.Revokes(f.host) }
-	s.freeCopies = slices.DeleteFunc(s.freeCopies, func(f freeCopy) bool { return revoked(&f) && f.missed == 0 && !s.mayStillBack(f.Member) })
-	for i := range s.freeCopies {
-		if f := &s.freeCopies[i]; revoked(f) {
-			f.host, f.vouched, f.inStorm, f.dueMs = 0, 0, false, s.in.Window.ToMs+missedAge*s.stepMs
-		}
-	}
-}
-
 // mayStillBack reports whether a member is downloading, or has a free lot left.
 func (s *scorer) mayStillBack(member model.MemberID) bool {
 	return bymember.Find(s.downloads.Active, member) != nil || s.hasFreeLot(member)
 }
 
 func (s *scorer) enterFreeCopies(b *windowEvents) {
+	if !s.auditable() {
+		return
+	}
 	var newcomers []model.MemberID
 	for _, d := range slices.Concat(b.Entered, b.Foreseen) {
 		if d.Free > 0 && bymember.Find(s.freeCopies, d.Member) == nil {
@@ -177,43 +181,6 @@ func (s *scorer) addFreeBytes(all []downloads.Download, sum func(*freeCopy) *int
 	}
 }
 
-// noteOwnPieces keeps each downloader's best proof. A charged one's is kept too, since the rest of its download may be free.
-func (s *scorer) noteOwnPieces(observations []evidence.Observation) {
-	proves := func(e *evidence.Observation) bool { return e.ProvesPiece() && !s.in.Policy.Revokes(e.Host) }
-	var leechers []model.MemberID
-	for i := range observations {
-		if e := &observations[i]; proves(e) {
-			if d := bymember.Find(s.downloads.Active, e.Member); d != nil && d.Left > 0 {
-				leechers = append(leechers, e.Member)
-			}
-		}
-	}
-	s.freeCopies = bymember.Insert(s.freeCopies, leechers)
-	for i := range observations {
-		e := &observations[i]
-		f := bymember.Find(s.freeCopies, e.Member)
-		if f == nil || !proves(e) {
-			continue
-		}
-		vouched := int64(math.MaxInt64)
-		if e.PartBytes != 0 {
-			vouched = model.ProvedBytes(e.PartBytes)
-		}
-		if inStorm := s.in.Storm != nil; vouched > f.vouched || inStorm && f.unproved() > 0 {
-			s.vouch(f, max(vouched, f.vouched), e.Host, inStorm)
-		}
-	}
-}
-
-func (s *scorer) vouch(f *freeCopy, bytes int64, host model.HostID, inStorm bool) {
-	waited := f.unproved() > 0
-	f.vouched, f.host, f.atMs = bytes, host, max(f.atMs, s.in.Window.ToMs)
-	f.inStorm = f.inStorm || inStorm
-	if waited && f.unproved() == 0 {
-		s.revisitLotsOf(f.Member)
-	}
-}
-
 // noteEarlyLeavers marks the members that leave a storm within an interval of finishing. Its witnesses are too few to meet
 // them all in time, and a cheat can be their twin. So such a download is a miss, but backs others' uploads until misses
 // are its member's habit. Its own upload is believed only if its record owed no proof, and the download is not huge.
@@ -235,38 +202,6 @@ func (s *scorer) revisitLotsOf(member model.MemberID) {
 			s.revisitSoon(p)
 		}
 	}
-}
-
-// tellRecord adds what has changed to the member's finding, if the window has one for it. It has when a proof or a miss is new.
-func (s *scorer) tellRecord(f *freeCopy) {
-	if _, listed := slices.BinarySearch(s.members, f.Member); !listed {
-		return
-	}
-	due := f.dueMs != 0 && f.dueMs <= s.in.Window.ToMs
-	if due && f.missed == 0 && f.unproved() > 0 && s.outageExcuses(f) {
-		s.vouch(f, f.bytes, 0, false)
-	}
-	change, missed := &s.finding(f.Member).FreeBytes, min(f.missed, f.unproved())
-	if proved := min(f.bytes, f.vouched); proved > f.proved && f.host != 0 {
-		change.Proved, change.Host, f.proved = proved-f.proved, f.host, proved
-	}
-	// Less may hold no whole piece, so no witness could ask for one.
-	if due && f.unproved() > missed && f.unproved() >= min(s.size, s.in.PieceLength) {
-		missed, f.toldAtMs = f.unproved(), s.in.SealedAtMs
-	}
-	change.Missed, change.Misses = missed-f.missed, min(1, missed)-min(1, f.missed)
-	if change.Misses > 0 {
-		copy(change.Unpaid[:], s.unpaidBeside(f.Member))
-	}
-	if f.missed = missed; due || f.unproved() == 0 {
-		f.dueMs = 0
-	}
-}
-
-// outageExcuses reports whether the witnesses were away when they should have asked a member that usually answers.
-func (s *scorer) outageExcuses(f *freeCopy) bool {
-	prior, _ := s.prior(f.Member)
-	return s.in.WitnessesAwayMs >= f.atMs && prior.Misses != evidence.MissesHabitual
 }
 
 // unpaidBeside lists the others with unpaid claims in the closed periods that have a member's free lots, the most unpaid first.
@@ -306,8 +241,7 @@ func (s *scorer) trustInOwnPiece(prior *evidence.Prior) trust {
 		return trustProved
 	case prior.Misses == evidence.MissesHabitual:
 		return awaitsPiece // it may really leave each time, so its uploaders must not be blamed
-	// The record must have counted this miss, or many at once would each be forgiven.
-	case prior.Misses == evidence.MissesForgiven && f.missed >= f.unproved() && f.toldAtMs+s.stepMs/2 <= s.in.SealedAtMs:
+	case prior.Misses == evidence.MissesForgiven && f.missed >= f.unproved() && s.recordHasCounted(f), s.passesUnasked(f, prior):
 		return trustProved
 	case f.leftStorm:
 		return trustCapped

@@ -35,13 +35,14 @@ func (h *history) followKnown(t *testing.T, edit func(n int64, in *evidence.Inpu
 			in.Priors = append(in.Priors, evidence.Prior{Member: 1 + member, EverVerified: true, Possession: evidence.PossessionProved})
 		}
 		edit(n, in)
-		result = mustScore(t, in)
+		result = h.score(t, in)
 		for _, f := range result.Findings {
 			sum, free := sums[f.Member], &f.FreeBytes
 			sum.Backed, sum.Excused = sum.Backed+f.Backed+f.Released, sum.Excused+f.Excused
 			sum.FreeBytes.Proved += free.Proved
 			sum.FreeBytes.Missed += free.Missed
 			sum.FreeBytes.Misses += free.Misses
+			sum.FreeBytes.Unasked += free.Unasked
 			sum.FreeBytes.Unpaid[0] = max(sum.FreeBytes.Unpaid[0], free.Unpaid[0])
 			sums[f.Member] = sum
 		}
@@ -49,7 +50,15 @@ func (h *history) followKnown(t *testing.T, edit func(n int64, in *evidence.Inpu
 	return sums
 }
 
-// Member 1 sends member 2 a free copy, which is reported in window 2.
+// oneFreeCopy has member 1 send member 2 a free copy, which is reported in window 2.
+func oneFreeCopy(size int64) *history {
+	return &history{size: size, claims: []evidence.Claim{
+		{Member: 2, Period: during(0, 0), LeftBefore: size, LeftAfter: size, Joined: true},
+		{Member: 1, Period: during(0, 2), Uploaded: size, UpPercent: 100},
+		{Member: 2, Period: during(0, 2), Downloaded: size, LeftBefore: size},
+	}}
+}
+
 func TestAFreeDownloadBacksNothingWithoutAPieceOfItsOwnTorrent(t *testing.T) {
 	const size = 1 << 30
 	piece := func(at int64, partBytes int64) func(int64, *evidence.Inputs) {
@@ -93,14 +102,16 @@ func TestAFreeDownloadBacksNothingWithoutAPieceOfItsOwnTorrent(t *testing.T) {
 		}, false, missed},
 		"witnesses that were retired": {func(n int64, in *evidence.Inputs) { in.Unauditable = n >= 40 }, true, missed},
 	} {
-		h := &history{size: size, claims: []evidence.Claim{
-			{Member: 2, Period: during(0, 0), LeftBefore: size, LeftAfter: size, Joined: true},
-			{Member: 1, Period: during(0, 2), Uploaded: size, UpPercent: 100},
-			{Member: 2, Period: during(0, 2), Downloaded: size, LeftBefore: size},
-		}}
-		sums := h.followKnown(t, c.edit, 1, 3, 40)
-		if backed := sums[1].Backed; backed != 0 != c.backed || c.backed && backed != size || sums[2].FreeBytes != c.told {
-			t.Errorf("%s: %d bytes are backed, and the downloader's record is told %+v", name, backed, sums[2].FreeBytes)
+		for _, level := range []model.Level{model.Level6, model.Level7} {
+			h := oneFreeCopy(size)
+			// From level 7 no fault of the fleet's makes a miss. The record says so, and not the time.
+			if h.level = level; level == model.Level7 && (name == "witnesses that were away" || name == "a piece whose host is revoked") {
+				h.stays, c.backed, c.told = true, true, evidence.FreeBytes{Unasked: size}
+			}
+			sums := h.followKnown(t, c.edit, 1, 3, 40)
+			if backed := sums[1].Backed; backed != 0 != c.backed || c.backed && backed != size || sums[2].FreeBytes != c.told {
+				t.Errorf("%s, level %d: %d bytes are backed, and the downloader's record is told %+v", name, level, backed, sums[2].FreeBytes)
+			}
 		}
 	}
 }

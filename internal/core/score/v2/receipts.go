@@ -22,6 +22,9 @@ func (s *scorer) recordWitnesses(b *windowEvents) {
 			s.open.excuse = model.Add(s.open.excuse, r.Unverified)
 			continue
 		}
+		if prior, _ := s.prior(r.Member); r.Missing && s.in.Policy.Follows(model.SilenceHoldsNothing) && (!prior.EverVerified || prior.FailedPiece) {
+			r.Unverified, r.Unreported = 0, r.Unverified
+		}
 		s.witnessClosed(r)
 		senders = append(senders, r.Member)
 	}

@@ -33,7 +33,8 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		"refused two hosts since":    {audited: true, downloader: evidence.Prior{EverVerified: true, Possession: evidence.PossessionRefuted}, paidAt: -1},
 		"seen to by two hosts":       {audited: true, downloader: proved, paidAt: -1},
 		"by two hosts, at level 5":   {level: model.Level5, audited: true, downloader: proved, paidAt: 0},
-		"a sample that passes":       {audited: true, audits: []evidence.Trial{possession(2, 1)}, paidAt: 1, capped: true},
+		"a sample that passes":       {audited: true, audits: []evidence.Trial{possession(2, 1)}, paidAt: missedAge + 2, capped: true},
+		"the same at level 6":        {level: model.Level6, audited: true, audits: []evidence.Trial{possession(2, 1)}, paidAt: 1, capped: true},
 		"no sample in time":          {audited: true, paidAt: -1},
 		"none in time, at level 2":   {level: model.Level2, audited: true, paidAt: possessionWaitAge, capped: true},
 		"a torrent without its file": {audited: true, unauditable: true, paidAt: 0, capped: true},
@@ -42,7 +43,7 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		"charged, from one":          {downPercent: 100, audited: true, downloader: evidence.Prior{Possession: evidence.PossessionRefuted}, paidAt: 0},
 		"charged, among known fakes": {downPercent: 100, audited: true, uploader: faker, downloader: faker, paidAt: -1},
 	} {
-		h, span := &history{size: 1 << 30, level: c.level}, model.Period{FromMs: firstMs, ToMs: firstMs + windowMs/2}
+		h, span := &history{size: 1 << 30, level: c.level, stays: c.audits != nil}, model.Period{FromMs: firstMs, ToMs: firstMs + windowMs/2}
 		h.claims = []evidence.Claim{{Member: 1, Period: span, Uploaded: 3 * h.size, UpPercent: 100}}
 		c.uploader.Member = 1
 		priors := []evidence.Prior{c.uploader}
@@ -54,11 +55,11 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		backed, paidAt, capped := int64(0), int64(-1), false
 		for n := range int64(closedAgeMax + 1) {
 			in := h.inputs(n, result.ScorerState)
-			in.Audited, in.Unauditable, in.Priors = c.audited, c.unauditable, priors
+			in.Audited, in.Unauditable, in.Priors, in.SealedAtMs = c.audited, c.unauditable, priors, in.Window.ToMs
 			if n == 1 {
 				in.Trials = c.audits
 			}
-			result = mustScore(t, in)
+			result = h.score(t, in)
 			for _, f := range result.Findings {
 				backed, capped = backed+f.Backed+f.Released, capped || len(f.Free) > 0
 			}

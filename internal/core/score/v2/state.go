@@ -40,18 +40,23 @@ type state struct {
 	paidGaps    []paidGap
 	// freeCopies is empty below level 6.
 	freeCopies freeCopies
+	// recorded is set once the swarm's record of free downloads has taken those over, at level 7.
+	recorded bool
 }
 
 func (s *state) Code(c *codec.Coder) {
 	level := model.Level2
 	switch {
+	case s.recorded:
+		level = model.Level(model.ProofRecords)
 	case s.level4:
 		level = model.Level4
 	case s.level3:
 		level = model.Level3
 	}
-	c.SetLevel(codec.VersionUpTo(c, "a swarm's scorer state", uint8(level), uint8(model.Level4)))
-	s.level3, s.level4 = c.AtLevel(3), c.AtLevel(4)
+	version := codec.VersionUpTo(c, "a swarm's scorer state", uint8(level), uint8(model.ProofRecords))
+	c.SetLevel(version)
+	s.level3, s.level4, s.recorded = c.AtLevel(3), c.AtLevel(4), c.AtLevel(7)
 	s.open.Code(c)
 	codec.Slice(c, &s.closed)
 	codec.Int(c, &s.funds)
@@ -335,10 +340,11 @@ func (a *account) Code(c *codec.Coder) {
 func (a *account) pardoned() bool { return a.forgivenMs != 0 }
 
 // pooled returns the part of the claim that downloads must back. A session that nobody assigned
-// accounts only for what no download reaches, or its word could pass a member's backing to another.
+// accounts only for what no download reaches, or its word could pass a member's backing to another. So does a take that
+// was never reported, or it would hold bytes that a download backs.
 func (a *account) pooled() int64 {
 	rest := max(0, a.claimed-model.Add(a.witnessed.Verified, a.witnessed.Unverified))
-	return max(min(rest, a.reach), max(0, rest-a.toItself)-a.witnessed.Unassigned)
+	return max(min(rest, a.reach), max(0, rest-a.toItself)-a.witnessed.Explaining())
 }
 
 func (a *account) reached(p *period) float64 {

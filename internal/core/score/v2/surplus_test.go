@@ -48,7 +48,7 @@ func TestAStormHoldsASurplusUntilAGoodPieceComes(t *testing.T) {
 			for _, member := range Members(in) {
 				in.Priors = append(in.Priors, evidence.Prior{Member: member, EverVerified: member != 9999 && (member > unproved || n >= provedAt)})
 			}
-			result = mustScore(t, in)
+			result = h.score(t, in)
 			for i := range result.Findings {
 				f := &result.Findings[i]
 				if paid[f.Member] += f.Backed + f.Released; f.Member <= unproved && n < provedAt && paid[f.Member] > c.most {

@@ -181,6 +181,7 @@ func (s *state) due(window model.Period) (due []int) {
 func (k *Scorer) begin(in *evidence.Inputs, st *state) *scorer {
 	s := &scorer{state: st, in: in, size: downloads.Size(in), stepMs: max(1, in.Policy.WindowMs, in.Policy.IntervalMs), members: st.members(in)}
 	s.stages, s.level4 = stagesOf(&in.Policy), in.Policy.Follows(model.RivalsHeard)
+	s.recorded = in.Policy.Follows(model.ProofRecords)
 	s.places = bymember.NewPlaces(s.members)
 	s.findings, s.priors = zeroed(k.findings, len(s.members)), zeroed(k.priors, len(s.members))
 	if s.pause = k.Pause; s.pause == nil {

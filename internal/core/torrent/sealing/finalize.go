@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/possession"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
@@ -159,6 +160,12 @@ func (s *Sealer) seal(id window.ID, unauditable bool, addRead func(*window.Draft
 		if in.Storm == nil && s.Policy.Follows(model.ProofOfPossession) {
 			in.Storm = sw.Storm.Pending() // a claim just before the storm would be paid from its first downloads
 		}
+	}
+	if s.Policy.Follows(model.ProofRecords) {
+		sw.Buffer.SealProofs(in, func(m model.MemberID, during model.Period) possession.Stay {
+			fsm.Pause(s.archive)
+			return s.watch.StayOf(sw, m, during)
+		}, &s.Clock)
 	}
 	if witnessed := sw.Buffer.Seal(in); witnessed {
 		s.watch.NoteWitnessed()

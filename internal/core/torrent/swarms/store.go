@@ -63,7 +63,7 @@ func (s *Store) Announced(a *model.Announce) *Swarm {
 	}
 	sw := s.open(id)
 	sw.mayRecycle = sw.store != nil
-	if needsBuffer := a.Terms.Padding != 0 || a.Admission >= model.AdmitKnownPeers; needsBuffer || !s.table.row(id).is(rowOnlyClaims) {
+	if needsBuffer := a.Terms.Padding != 0 || a.Admission >= model.AdmitKnownPeers || a.Event == model.EventStopped; needsBuffer || !s.table.row(id).is(rowOnlyClaims) {
 		sw.takeBuffer()
 	}
 	sw.Preserve()

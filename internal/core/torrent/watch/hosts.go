@@ -29,6 +29,8 @@ type hostBook struct {
 	assignedAtMs int64         // when the shard last took an assignment
 	// From level 3, atWorkMs is the time of the last NoteWitnesses, and awayMs that of the last after a pause.
 	atWorkMs, awayMs int64
+	// lacks is what the last NoteWitnesses said.
+	lacks Families
 }
 
 // hostConduct is what a shard remembers of one witness host's sessions. The counts

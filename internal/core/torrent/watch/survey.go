@@ -33,10 +33,11 @@ func (s *Watch) Survey(request *SurveyRequest) (SurveyReply, error) {
 		SpendReply: SpendReply{s.traffic.Spend, hosts}, Loads: s.hostLoads(),
 		Drawn: s.drawCandidates(request.Draw, &random), Crowds: s.crowds(request),
 	}
+	recorded := s.Policy.Follows(model.ProofRecords)
 	// The walk starts anywhere, so that the bounds cut off other swarms each time.
 	s.swarms.VisitBusy(random.Below(s.swarms.Len()), func(sw *swarms.Swarm) {
 		if sw == nil {
-			if len(reply.Free) < surveyFreeMax {
+			if !recorded && len(reply.Free) < surveyFreeMax {
 				random.Below(1 << 30) // as a replica does that has not packed it
 			}
 			return
@@ -50,7 +51,10 @@ func (s *Watch) Survey(request *SurveyRequest) (SurveyReply, error) {
 		if s.Policy.Follows(model.ProofOfPossession) && len(reply.NeedProof) < surveyFreeMax && (sw.Storm != nil || sw.Buffer.HasFreeDownloads()) {
 			reply.NeedProof = append(reply.NeedProof, sw.Hash)
 		}
-		if len(reply.Free) < surveyFreeMax {
+		if recorded && len(reply.Debtors) < surveyFreeMax {
+			reply.Debtors = append(reply.Debtors, s.debtors(sw, request.Seed)...)
+		}
+		if !recorded && len(reply.Free) < surveyFreeMax {
 			reply.Free = append(reply.Free, s.freeDownloaders(sw, random.Below(1<<30))...)
 		}
 	})
@@ -58,17 +62,24 @@ func (s *Watch) Survey(request *SurveyRequest) (SurveyReply, error) {
 }
 
 // AuditableTorrents says of some torrents whether they have the file by which witnesses check pieces.
-type AuditableTorrents struct{ With, Without []model.InfoHash }
+type AuditableTorrents struct {
+	With, Without []model.InfoHash
+	// Lacks has, from level 7, the families in which no witness machine of the fleet has an address.
+	Lacks Families
+}
 
 // Code implements codec.Value.
 func (t *AuditableTorrents) Code(c *codec.Coder) {
 	codec.Slice(c, &t.With)
 	codec.Slice(c, &t.Without)
+	if codec.Tail(c, t.Lacks != Families{}) {
+		t.Lacks.Code(c)
+	}
 }
 
 // NoteWitnesses implements the operation of that name.
 func (s *Watch) NoteWitnesses(_ fsm.Stamp, torrents *AuditableTorrents) (codec.Empty, error) {
-	s.hosts.awayMs, s.hosts.atWorkMs = s.hosts.lastAwayMs(s.Frame), s.Clock.NowMs
+	s.hosts.awayMs, s.hosts.atWorkMs, s.hosts.lacks = s.hosts.lastAwayMs(s.Frame), s.Clock.NowMs, torrents.Lacks
 	if len(torrents.With)+len(torrents.Without) > 0 {
 		s.hosts.assignedAtMs = s.Clock.NowMs
 	}

@@ -64,6 +64,8 @@ type SurveyReply struct {
 	NeedProof []model.InfoHash
 	// Storms is from that level too.
 	Storms []Storm
+	// Debtors holds, from level 7, the members whose records call for a piece. Free then has only the first seeders of storms.
+	Debtors []Debtor
 }
 
 // Code implements codec.Value.
@@ -76,9 +78,12 @@ func (r *SurveyReply) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Crowds)
 	codec.Slice(c, &r.Unprobed)
 	codec.Slice(c, &r.Untried)
-	if codec.Tail(c, len(r.NeedProof) > 0) {
+	if codec.Tail(c, len(r.NeedProof)+len(r.Debtors) > 0) {
 		codec.Slice(c, &r.NeedProof)
 		codec.Slice(c, &r.Storms)
+	}
+	if codec.Tail(c, len(r.Debtors) > 0) {
+		codec.Slice(c, &r.Debtors)
 	}
 }
 

@@ -62,6 +62,9 @@ func (s *Watch) noteHolding(sw *swarms.Swarm, member model.MemberID) {
 // InfoHash implements window.Swarm.
 func (m matcher) InfoHash() model.InfoHash { return m.Hash }
 
+// InStorm implements window.Swarm.
+func (m matcher) InStorm() bool { return m.Storm != nil }
+
 // tourStops returns the peers that a tour's witness is to dial.
 func tourStops(sw *swarms.Swarm, a *model.Assignment) (stops []*swarms.Peer) {
 	for _, member := range sw.Buffer.Booked(a.ID) {

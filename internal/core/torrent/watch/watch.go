@@ -55,6 +55,7 @@ func (s *Watch) Sections() []codec.Section {
 		{Number: 3, Empty: len(s.liveRequests) == 0, Code: s.liveRequests.Code},
 		{Number: 12, Empty: s.canaryFleet.Empty(), Code: s.canaryFleet.Code},
 		{Number: 25, Empty: len(s.pastStorms) == 0, Code: s.pastStorms.Code},
+		{Number: 73, Empty: s.hosts.lacks == Families{}, Code: s.hosts.lacks.Code},
 	}
 }
 

@@ -68,21 +68,32 @@ type Bytes struct {
 	// Unverified were assigned, and made no whole piece or were never reported. They are
 	// paid to a member that is known to send good data.
 	Unverified int64
+	// Unreported is, from level 7, the take of a missing report, for a member that is not known to send good data.
+	// It explains a claim, and is paid once the member is known to.
+	Unreported int64
 	// Unassigned only explain a claim.
 	Unassigned int64
 }
 
 // Code implements codec.Value.
 func (b *Bytes) Code(c *codec.Coder) {
-	for _, part := range b.parts() {
+	for _, part := range [...]*int64{&b.Verified, &b.Unverified, &b.Unassigned} {
 		codec.Int(c, part)
+	}
+	if c.AtLevel(7) {
+		codec.Int(c, &b.Unreported)
 	}
 }
 
-func (b *Bytes) parts() [3]*int64 { return [...]*int64{&b.Verified, &b.Unverified, &b.Unassigned} }
+func (b *Bytes) parts() [4]*int64 {
+	return [...]*int64{&b.Verified, &b.Unverified, &b.Unreported, &b.Unassigned}
+}
+
+// Explaining returns the bytes that may never have been sent, and so only explain a claim.
+func (b *Bytes) Explaining() int64 { return model.Add(b.Unreported, b.Unassigned) }
 
 // Total returns the sum.
-func (b *Bytes) Total() int64 { return model.Add(model.Add(b.Verified, b.Unverified), b.Unassigned) }
+func (b *Bytes) Total() int64 { return model.Add(model.Add(b.Verified, b.Unverified), b.Explaining()) }
 
 // Take moves up to limit bytes out of from, the best first, and returns how many.
 func (b *Bytes) Take(from *Bytes, limit int64) (taken int64) {
@@ -101,6 +112,8 @@ type Receipt struct {
 	Bytes
 	// Trial is set for a closed audit's, which belong to the claim that ended it.
 	Trial bool
+	// Missing is set for the take of a report that has not come.
+	Missing bool
 }
 
 // Observation is what one host saw of one member.
@@ -140,7 +153,7 @@ func (s *State) Record(in *evidence.Inputs, size int64) (receipts []Receipt, obs
 			continue
 		}
 		if requested := min(t.Requested(), size); requested > 0 {
-			receipts = append(receipts, Receipt{t.Member, t.Period, Bytes{Verified: requested + evidence.TrialSlackBytes}, true})
+			receipts = append(receipts, Receipt{Member: t.Member, Period: t.Period, Bytes: Bytes{Verified: requested + evidence.TrialSlackBytes}, Trial: true})
 		}
 		if level3 && !revoked && refutes(t) || !level3 && s.notePossessionAtLevel2(t) {
 			observations = append(observations, Observation{t.Member, evidence.HostObservation{Host: t.Host, Refuted: true}})
@@ -209,7 +222,7 @@ func (s *State) deny(e *evidence.Observation) []Receipt {
 
 // excuse gives a silent session the rest of its take, once.
 func (s *State) excuse(m *evidence.MissingReport, size int64) Receipt {
-	session, r := s.session(m.Session, m.Host, m.Period), Receipt{Member: m.Member, Period: m.Period}
+	session, r := s.session(m.Session, m.Host, m.Period), Receipt{Member: m.Member, Period: m.Period, Missing: true}
 	switch {
 	case m.Member != 0:
 		r.Unverified = session.use(size, m.TakeBytes)

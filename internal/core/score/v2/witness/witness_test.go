@@ -25,15 +25,15 @@ func TestWhatAWitnessBacks(t *testing.T) {
 		windows []evidence.Inputs
 		want    Bytes
 	}{
-		"part of a piece":           {[]evidence.Inputs{report(50, 32, 0, 100)}, Bytes{32, 18, 0}},
-		"a piece over two reports":  {[]evidence.Inputs{report(20, 0, 0, 100), report(12, 32, 0, 100)}, Bytes{12, 20, 0}},
-		"a failed piece":            {[]evidence.Inputs{report(64, 32, 1, 100)}, Bytes{32, 0, 0}},
-		"more than the take":        {[]evidence.Inputs{report(80, 80, 0, 100), report(80, 80, 0, 100)}, Bytes{100, 0, 0}},
-		"no assignment":             {[]evidence.Inputs{report(800, 800, 0, 0), report(800, 800, 0, 0)}, Bytes{0, 0, 1000}},
-		"a report that stays lost":  {[]evidence.Inputs{report(30, 30, 0, 100), missing, missing}, Bytes{30, 70, 0}},
-		"one that comes after all":  {[]evidence.Inputs{missing, report(100, 100, 0, 100)}, Bytes{0, 100, 0}},
+		"part of a piece":           {[]evidence.Inputs{report(50, 32, 0, 100)}, Bytes{32, 18, 0, 0}},
+		"a piece over two reports":  {[]evidence.Inputs{report(20, 0, 0, 100), report(12, 32, 0, 100)}, Bytes{12, 20, 0, 0}},
+		"a failed piece":            {[]evidence.Inputs{report(64, 32, 1, 100)}, Bytes{32, 0, 0, 0}},
+		"more than the take":        {[]evidence.Inputs{report(80, 80, 0, 100), report(80, 80, 0, 100)}, Bytes{100, 0, 0, 0}},
+		"no assignment":             {[]evidence.Inputs{report(800, 800, 0, 0), report(800, 800, 0, 0)}, Bytes{0, 0, 0, 1000}},
+		"a report that stays lost":  {[]evidence.Inputs{report(30, 30, 0, 100), missing, missing}, Bytes{30, 70, 0, 0}},
+		"one that comes after all":  {[]evidence.Inputs{missing, report(100, 100, 0, 100)}, Bytes{0, 100, 0, 0}},
 		"a revoked host":            {[]evidence.Inputs{revoked}, Bytes{}},
-		"a closed audit, if unread": {[]evidence.Inputs{{Trials: []evidence.Trial{{Kind: model.AuditTrial, Member: 7, TakeBytes: 64}}}}, Bytes{80, 0, 0}},
+		"a closed audit, if unread": {[]evidence.Inputs{{Trials: []evidence.Trial{{Kind: model.AuditTrial, Member: 7, TakeBytes: 64}}}}, Bytes{80, 0, 0, 0}},
 	} {
 		var s State
 		var got Bytes
