@@ -11,11 +11,11 @@ import (
 
 const (
 	// spoolPartBytes is how much a Spool keeps in memory, and writes or frees at once.
-	spoolPartBytes = 4 << 20
+	spoolPartBytes = 1 << 20
 	// spoolLeavesBytes is the room that it leaves on the disk, which the log needs more. It is chosen.
 	spoolLeavesBytes = 1 << 30
 	// spoolFreeEvery spaces the freeing of its parts, since the log's syncs wait for that.
-	spoolFreeEvery = 10 * time.Millisecond
+	spoolFreeEvery = 3 * time.Millisecond
 )
 
 // Spool keeps hundreds of megabytes for a while, in a file that has no name and is never synced.

@@ -64,6 +64,7 @@ var rowKinds = fsm.RowKinds[*Shard]{
 	eventsPrefix:    dividedBy((*Shard).keepEvents),
 	transfersPrefix: dividedBy((*Shard).keepTransfers),
 	billPrefix:      dividedBy((*Shard).keepBills),
+	inboxPrefix:     dividedBy((*Shard).keepInboxRow),
 	historyPrefix:   ofMemberAt(1, nil),
 	snatchPrefix:    ofMemberAt(1, nil),
 	stretchPrefix:   ofMemberAt(1, nil),

@@ -17,8 +17,9 @@ type inbox struct {
 	// pages counts the commands that have judged some, so that a repeat does nothing.
 	pages   uint64
 	waiting arrivals
-	// putOff has a section of its own.
+	// putOff and rows have sections of their own.
 	putOff putOff
+	rows   storedRows
 	slab   arena.Slab
 }
 
@@ -42,14 +43,6 @@ func (b *inbox) hasThrough(startMs int64) bool {
 }
 
 func (b *inbox) len() int { return len(b.waiting) + len(b.putOff.waiting) }
-
-// takeThrough moves the first of those that are not put off to an empty page, in order.
-func (b *inbox) takeThrough(page []arrival, startMs int64, most int) []arrival {
-	for len(page) < most && b.waiting.hasThrough(startMs) {
-		page = append(page, b.waiting.pop())
-	}
-	return page
-}
 
 func (b *inbox) putBack(page []arrival) {
 	for i := range page {
@@ -103,12 +96,22 @@ type arrival struct {
 	member    model.MemberID
 	hash      model.InfoHash
 	hasTrials bool
+
+	// row is set if this only stands in for one. It then has no encoding, the row's earliest time, and the place of its first finding.
+	row rowName
 }
+
+func (a *arrival) isStandIn() bool { return len(a.encoded) == 0 }
 
 func (a *arrival) Code(c *codec.Coder) {
 	codec.Int(c, &a.atMs)
 	codec.Int(c, &a.siteIDChangedMs)
-	if codec.Bytes(c, &a.encoded); c.Decoding() {
+	if codec.Bytes(c, &a.encoded); a.isStandIn() {
+		a.row.Code(c)
+		codec.Int(c, &a.startMs)
+		a.member.Code(c)
+		a.hash.Code(c)
+	} else if c.Decoding() {
 		var f evidence.Finding
 		if err := codec.Decode(a.encoded, &f); err != nil {
 			c.Fail("a waiting finding: %v", err)
@@ -143,7 +146,7 @@ const arrivalsKeptMax = 1 << 14
 func (h arrivals) hasThrough(startMs int64) bool { return len(h) > 0 && h[0].startMs <= startMs }
 
 func (h *arrivals) keepOnly(keeps func(model.MemberID) bool) {
-	*h = slices.DeleteFunc(*h, func(a arrival) bool { return !keeps(a.member) })
+	*h = slices.DeleteFunc(*h, func(a arrival) bool { return !a.isStandIn() && !keeps(a.member) })
 	for i := len(*h)/2 - 1; i >= 0; i-- {
 		h.sink(i, (*h)[i])
 	}

@@ -13,11 +13,16 @@ type inventory struct {
 	lastSteps map[model.MemberID]uint32 // each member's last archived one
 	// These count the rows of totals by torrent, of free copies and of storage audits.
 	rises, free, drawEvents uint64
+	inboxRows               map[uint32]bool
 }
 
 // Inventory implements fsm.Inventoried, for the end of each member's history and for the tables by pair.
 func (s *Shard) Inventory() fsm.Inventory {
 	v := &inventory{lastSteps: map[model.MemberID]uint32{}, rises: s.pairs.rises, free: s.free.rows, drawEvents: s.draws.events}
+	v.inboxRows = map[uint32]bool{}
+	for _, row := range s.inbox.standIns() {
+		v.inboxRows[row.number] = true
+	}
 	var beside []StoredStep
 	for i := range s.accounts.rows {
 		account := s.accounts.at(&s.accounts.rows[i])
@@ -33,6 +38,7 @@ func (s *Shard) Inventory() fsm.Inventory {
 }
 
 func (v *inventory) Found(key []byte) {
+	delete(v.inboxRows, inboxRowNumber(key))
 	if isRiseKey(key) {
 		v.rises -= min(v.rises, 1)
 	}
@@ -55,6 +61,8 @@ func (v *inventory) Lacks() error {
 	switch {
 	case len(v.lastSteps) > 0:
 		return fmt.Errorf("verdicts or credit entries of %d members", len(v.lastSteps))
+	case len(v.inboxRows) > 0:
+		return fmt.Errorf("%d rows of findings that wait", len(v.inboxRows))
 	case v.rises > 0:
 		return fmt.Errorf("%d rows of totals by torrent", v.rises)
 	case v.drawEvents > 0:

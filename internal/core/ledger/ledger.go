@@ -28,6 +28,8 @@ type Shard struct {
 	group   fsm.Group
 	layout  fsm.Layout
 	archive fsm.Archive
+	// inboxMax is inboxFindingsMax, but in tests.
+	inboxMax int
 	state
 	// transfers and bills are those of the command that is being applied.
 	transfers transferBlock
@@ -102,7 +104,7 @@ func (p pause) call() {
 
 // New returns an empty member shard of a cluster founded with the given policy.
 func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Archive) *Shard {
-	s := &Shard{group: group, layout: layout, archive: archive}
+	s := &Shard{group: group, layout: layout, archive: archive, inboxMax: inboxFindingsMax}
 	s.policies = []model.Policy{policy}
 	s.cursors = map[fsm.Group]uint64{}
 	s.unpinned = map[model.MemberID]span{}
@@ -118,7 +120,7 @@ var operations = fsm.NewTable[*Shard](
 	ListRepricings, OrderRepricing, SettleRepricing, ListHolders, ReadHolder, ListLateRepricings, ListRemainders, nextOldHolder, nameOldHolds,
 	ReadStatement, readRanking, ListReleasable, QuoteRelease, KeepPreview, ReadRelease, PayRelease,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
-	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
+	Enqueue, NextTurn, ReadJudged, judgePage, readInboxRow, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,
 	Priors, GetMember, ListMembers, readHistory, Timeline, Snatches, readFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
@@ -289,6 +291,7 @@ const (
 	pairPrefix      = 'p'
 	freePrefix      = 'f'
 	billPrefix      = 'b'
+	inboxPrefix     = 'i'
 )
 
 func (s *Shard) put(key []byte, value codec.Value) { s.archive.Put(key, s.encode(value)) }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -59,10 +60,23 @@ func (s *Shard) SetCursor(source fsm.Group, seq uint64) { s.cursors[source] = se
 
 // EachFinding visits all that it has taken, given an archive that has its whole history. It is for an offline backup too.
 func (s *Shard) EachFinding(history fsm.Archive, visit func(*evidence.Finding)) error {
-	for _, list := range s.inbox.all() {
+	visitEach := func(list []arrival) {
 		for i := range list {
-			visit(new(list[i].finding()))
+			if !list[i].isStandIn() {
+				visit(new(list[i].finding()))
+			}
 		}
+	}
+	for _, list := range s.inbox.all() {
+		visitEach(list)
+	}
+	for _, name := range s.inbox.standIns() {
+		read, err := scanInboxRow(history, name.number)
+		row, damage := s.findingsIn(&read)
+		if err = cmp.Or(err, damage); err != nil {
+			return err
+		}
+		visitEach(row)
 	}
 	reader := Shard{archive: history, state: s.state}
 	return reader.scanHistory(&HistoryRequest{Onward: true}, func(step *StoredStep) bool {

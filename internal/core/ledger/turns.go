@@ -20,7 +20,7 @@ const (
 	judgedAtOnceMax = 4 * outbox.BatchFindingsMax
 	// shortPageFindings keeps it to a few milliseconds, for which the shard's reads wait.
 	shortPageFindings = 384
-	// inboxFindingsMax is about 50 MiB. From there on, findings wait for no shard.
+	// inboxFindingsMax is about 50 MiB. From there on findings move to the archive or, below model.StoredFindings, wait for no shard.
 	inboxFindingsMax = 1 << 18
 )
 
@@ -44,11 +44,13 @@ var Enqueue = fsm.Command(215, func(s *Shard, at fsm.Stamp, r *PermittedBatch) (
 func (s *Shard) enqueue(at fsm.Stamp, f *evidence.Finding, encoded []byte, siteIDChangedMs int64) {
 	s.free.touch(f, at.AtMs)
 	s.inbox.add(f, encoded, at.AtMs, siteIDChangedMs)
+	s.storeIfFull(&s.inbox.waiting, s.inboxMax)
+	s.trimInboxRows(at.AtMs)
 }
 
 // Turn describes the findings that are to be judged next.
 type Turn struct {
-	// Waiting is false if there are none, and Full is true if too many wait.
+	// Waiting is false if there are none, and Full is true if too many wait for the shard to keep them in order.
 	Waiting, Full bool
 	// SinceMs is when the first of them arrived.
 	SinceMs int64
@@ -118,7 +120,7 @@ func (s *Shard) turnOf(lists ...arrivals) Turn {
 	dueAfterStartMs := policy.WindowMs + policy.DueAfterMs()
 	dueMs := max(first.atMs, first.startMs+dueAfterStartMs)
 	turn := Turn{
-		Waiting: true, Full: s.inbox.len() >= inboxFindingsMax, SinceMs: first.atMs,
+		Waiting: true, Full: s.inbox.len() >= s.inboxMax && !policy.Follows(model.StoredFindings), SinceMs: first.atMs,
 		ThroughStartMs: dueMs - dueAfterStartMs, DueMs: dueMs, Cursors: s.allCursors(), page: s.inbox.pages + 1,
 	}
 	if policy.Follows(model.PatientTurns) {
@@ -179,6 +181,11 @@ func JudgeInParts(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(Me
 			if request.permitted, err = permit(reply.wanted); err != nil {
 				return err
 			}
+		case reply.needs.number != 0:
+			request = pageRequest{number: request.number + 1, throughStartMs: turn.ThroughStartMs, partial: turn.partial}
+			if request.row, err = readInboxRow.Call(caller, shard, &reply.needs); err != nil {
+				return err
+			}
 		case reply.more:
 			request = page(request.number + 1)
 		default:
@@ -194,23 +201,32 @@ type pageRequest struct {
 	asked, partial bool
 	short          bool
 	permitted      MemberIDs
+	row            readRow
 }
 
 func (r *pageRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &r.number)
 	codec.Int(c, &r.throughStartMs)
-	codec.Flags(c, &r.asked, &r.partial, &r.short)
-	r.permitted.Code(c)
+	loads := r.row.number != 0
+	codec.Flags(c, &r.asked, &r.partial, &r.short, &loads)
+	if r.permitted.Code(c); loads {
+		r.row.Code(c)
+	}
 }
 
 type pageReply struct {
 	more   bool
 	wanted MemberIDs
+	// needs is the row with which the next page begins, if any.
+	needs rowName
 }
 
 func (r *pageReply) Code(c *codec.Coder) {
-	codec.Bool(c, &r.more)
-	r.wanted.Code(c)
+	needs := r.needs.number != 0
+	codec.Flags(c, &r.more, &needs)
+	if r.wanted.Code(c); needs {
+		r.needs.Code(c)
+	}
 }
 
 var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (pageReply, error) {
@@ -224,7 +240,7 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 	if r.short && s.policy().Follows(model.ShortPages) {
 		most = shortPageFindings
 	}
-	page := s.inbox.takeThrough(s.page[:0], r.throughStartMs, most)
+	page := s.takeThrough(s.page[:0], r.throughStartMs, most, &r.row)
 	s.page = page
 	defer clear(page) // or it would keep the findings' memory
 	if !r.asked {
@@ -242,5 +258,9 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 			s.judgeFinding(at, &s.finding, page[i].siteIDChangedMs, slices.Contains(r.permitted, page[i].member))
 		}
 	}
-	return pageReply{more: s.inbox.waiting.hasThrough(r.throughStartMs)}, nil
+	s.inbox.putOff.noteStored(s.storeIfFull(&s.inbox.putOff.waiting, s.inboxMax/putOffShare))
+	if !s.inbox.waiting.hasThrough(r.throughStartMs) {
+		return pageReply{}, nil
+	}
+	return pageReply{more: true, needs: s.inbox.waiting[0].row}, nil
 }).Since(model.Level(model.OrderedFindings))

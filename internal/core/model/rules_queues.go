@@ -8,3 +8,6 @@ const RenewedHolds = Rule(Level7)
 
 // PaddedLogs lets a follower ask a node to show that it is still fetching entries from other nodes.
 const PaddedLogs = Rule(Level7)
+
+// StoredFindings moves findings from a full inbox to the archive, so that it judges them in order however many wait.
+const StoredFindings = Rule(Level7)

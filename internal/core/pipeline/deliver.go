@@ -69,6 +69,7 @@ func (c *Courier) prepare(delivery *outbox.Delivery) error {
 const uncheckedMax = 32 * outbox.BatchFindingsMax
 
 // checkRoom keeps findings from a member shard that judges them more slowly than they come. They are then shelved.
+// From model.StoredFindings on, it always has room.
 func (c *Courier) checkRoom(delivery *outbox.Delivery) error {
 	unchecked, findings := &c.unchecked[delivery.Destination.Index()], len(delivery.Batch.Findings)
 	if findings > 0 && *unchecked >= uncheckedMax {
