@@ -13,7 +13,8 @@
 //
 // It is a zip file. manifest.json gives the format version, the cluster id, the time, the shard counts
 // and each shard's last entry. Each group has GROUP.snapshot.zst and GROUP.history.zst, which are zstd
-// frames with checksums. From feature level 7, what a torrent shard wrote while it was held is in GROUP.held.zst.
+// frames with checksums. From feature level 7, what a torrent shard wrote while it was held is in GROUP.held.zst,
+// and what staff did to a member shard after its copy is in GROUP.acts.zst.
 // Any other entry is passed over, such as the padding that a node sends while it works.
 // Version 3 adds the feature level, and is
 // written from level 2 on, so earlier releases refuse it. Versions 1 and 2 are still read.

@@ -69,6 +69,8 @@ type Position struct {
 	AtMs  int64  `json:"at"`
 	// HeldAfter, unless zero, is the entry after which its history is in a second part. It exists from feature level 7.
 	HeldAfter uint64 `json:"held_after,omitempty"`
+	// HasActs says that the file has a member shard's later acts, likewise.
+	HasActs bool `json:"has_acts,omitempty"`
 }
 
 // File is an open backup.

@@ -57,6 +57,7 @@ func (b *move) catchUp(d *directory.Directory) {
 type movingIn struct {
 	*File
 	*move
+	lastTicket fsm.Ticket // the directory's
 }
 
 // movingIn decodes every group, so that a restore fails before it writes.
@@ -75,7 +76,7 @@ func (f *File) movingIn() (*movingIn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &movingIn{f, move}, move.note(fsm.Directory, d)
+	return &movingIn{f, move, d.(*directory.Directory).LastTicket()}, move.note(fsm.Directory, d)
 }
 
 func mustSwitch(m fsm.StateMachine) bool { return !new(m.(policyHolder).Policy()).Has(model.LevelMax) }
@@ -104,12 +105,17 @@ func (b *movingIn) State(group fsm.Group, history fsm.Archive) (iter.Seq[[]byte]
 	if err != nil {
 		return nil, err
 	}
-	return b.state(group, m)
+	return b.state(group, m, b.repeatActs)
 }
 
 // state returns the snapshot with which the new cluster begins. The machine's archive holds all that is restored of its history.
-func (b *move) state(group fsm.Group, m fsm.StateMachine) (iter.Seq[[]byte], error) {
-	if err := b.prepare(group, m); err != nil {
+// last, unless nil, ends the restore's own entry.
+func (b *move) state(group fsm.Group, m fsm.StateMachine, last func(fsm.Group, fsm.StateMachine) error) (iter.Seq[[]byte], error) {
+	err := b.prepare(group, m)
+	if err == nil && last != nil {
+		err = last(group, m)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return fsm.LazySnapshot(m), nil

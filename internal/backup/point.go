@@ -281,7 +281,7 @@ func (p *Point) State(group fsm.Group, history fsm.Archive) (iter.Seq[[]byte], e
 	for i, batches := range g.owed {
 		m.(*torrent.Shard).Outbox().Requeue(fsm.NewGroup(fsm.KindMember, i), batches)
 	}
-	return p.move.state(group, m)
+	return p.move.state(group, m, nil)
 }
 
 // checkHistory finds the lost parts, so that another base can be tried. Verify reports what it lacks.

@@ -48,6 +48,9 @@ var ErrIncomplete = errors.New("the backup is incomplete")
 func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
 	return f.verify(checked, func(group fsm.Group) (groupContents, error) {
 		_, contents, err := f.check(group)
+		if err == nil {
+			_, err = f.readActs(group)
+		}
 		return contents, err
 	}, f.historyParts, &f.lost)
 }

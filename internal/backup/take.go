@@ -99,6 +99,13 @@ func (t *taker) writeGroups(ctx context.Context) error {
 		return err
 	}
 	t.manifest.setLevel(level)
+	for _, shard := range t.manifest.Layout.MemberGroups() {
+		if level.Follows(model.KeptActs) {
+			if err := t.writeActs(ctx, shard); err != nil {
+				return fmt.Errorf("%v: %w", shard, err)
+			}
+		}
+	}
 	for _, shard := range shardsInOrder(t.manifest.Layout) {
 		if err := t.writeShardHistory(ctx, shard); err != nil {
 			return fmt.Errorf("%v: %w", shard, err)

@@ -65,6 +65,7 @@ var rowKinds = fsm.RowKinds[*Shard]{
 	transfersPrefix: dividedBy((*Shard).keepTransfers),
 	billPrefix:      dividedBy((*Shard).keepBills),
 	inboxPrefix:     dividedBy((*Shard).keepInboxRow),
+	actPrefix:       dividedBy(func(*Shard, fsm.Row, fsm.Archive) error { return nil }), // only a backup of the old cluster reads them
 	historyPrefix:   ofMemberAt(1, nil),
 	snatchPrefix:    ofMemberAt(1, nil),
 	stretchPrefix:   ofMemberAt(1, nil),

@@ -93,6 +93,9 @@ func (s *Shard) trimFeed() {
 		}
 		s.archive.DeleteRange(fsm.Key(eventsPrefix, s.feed.trimmed), fsm.Key(eventsPrefix, through+1))
 		s.feed.trimmed = through
+		if s.policy().Follows(model.KeptActs) {
+			s.archive.DeleteRange(fsm.Key(actPrefix, 0), fsm.Key(actPrefix, through/positionsPerMs))
+		}
 		if s.policy().Follows(model.PeerActivity) {
 			s.archive.DeleteRange(fsm.Key(transfersPrefix, 0), fsm.Key(transfersPrefix, s.feed.transfersTrimmed()+1))
 		}

@@ -120,7 +120,7 @@ var operations = fsm.NewTable[*Shard](
 	ListRepricings, OrderRepricing, SettleRepricing, ListHolders, ReadHolder, ListLateRepricings, ListRemainders, nextOldHolder, nameOldHolds,
 	ReadStatement, readRanking, ListReleasable, QuoteRelease, KeepPreview, ReadRelease, PayRelease,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
-	Enqueue, NextTurn, ReadJudged, judgePage, readInboxRow, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
+	Enqueue, NextTurn, ReadJudged, judgePage, readInboxRow, ReadActs, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,
 	Priors, GetMember, ListMembers, readHistory, Timeline, Snatches, readFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
@@ -130,6 +130,7 @@ var operations = fsm.NewTable[*Shard](
 // Apply implements fsm.StateMachine.
 func (s *Shard) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	defer s.endCommand(at.AtMs)
+	s.keepAct(at, command)
 	return operations.Apply(s, at, command, wantReply)
 }
 
@@ -290,6 +291,7 @@ const (
 	transfersPrefix = 'x'
 	pairPrefix      = 'p'
 	freePrefix      = 'f'
+	actPrefix       = 'a'
 	billPrefix      = 'b'
 	inboxPrefix     = 'i'
 )

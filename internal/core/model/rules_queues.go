@@ -11,3 +11,6 @@ const PaddedLogs = Rule(Level7)
 
 // StoredFindings moves findings from a full inbox to the archive, so that it judges them in order however many wait.
 const StoredFindings = Rule(Level7)
+
+// KeptActs has a member shard archive staff's commands, so that a backup can add those that came after its copy of the shard.
+const KeptActs = Rule(Level7)
