@@ -17,6 +17,8 @@ A number is safe in one of three ways. It follows the clock, it is tied to the c
 | The policy's revision, and witness machines' ids | The shards' policies | The directory catches up | In the snapshot | `TestRestoreGivesAnOldDirectoryTheShardsPolicy` |
 | The length of a member's history | The directory's copy of its standing | Tied to the epoch | In the snapshot | `TestSalvageNamesMembersWhoseDecisionsAreLost` |
 | Epochs of download slots | The homes' censuses | Censuses are dropped | The same | By reading |
+| Batches that were held for a file | The ledger's cursor | Offered again. A held shard does not split. | They have an entry of their own, and else an empty batch stands in | `TestRestoreNeitherLosesNorRepeats`, `TestAFileWithDamagedHistoryKeepsItsTotals` |
+| Rows of a full inbox | Their stand-ins, and the log's later pages | A checksum tells a row from another of its number | An empty row stands in | `inbox_rows_test.go` in `core/ledger` |
 | Leases on an outbox | A backup that has ended | Ended | Ended | By reading |
 
 ## What is left

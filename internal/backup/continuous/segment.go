@@ -16,8 +16,19 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
-// segmentsAhead is how many are fetched at once, which hides a bucket's latency.
-const segmentsAhead = 32
+// Up to segmentsAheadMax are fetched at once, which hides a bucket's latency, but only about aheadBytesMax of entries.
+const segmentsAheadMax, aheadBytesMax = 32, 128 << 20
+
+// aheadAfter returns how many to fetch at once after a segment, taking the next ones to be like it.
+func aheadAfter(ahead int, last *Segment) int {
+	bytes := 1
+	for i := 0; last != nil && i < len(last.Excerpts); i++ {
+		for j := range last.Excerpts[i].Entries {
+			bytes += last.Excerpts[i].Entries[j].Bytes()
+		}
+	}
+	return max(1, min(ahead+1, segmentsAheadMax, aheadBytesMax/bytes))
+}
 
 // Segment is what the groups committed between two requests.
 type Segment struct {
@@ -89,8 +100,9 @@ func (r *Reader) Segments(ctx context.Context, from, through uint64) iter.Seq2[*
 		defer cancel()
 		var coming []chan fetched
 		unasked, last := from, min(through+1, r.Head.Segment)
+		ahead := 2
 		next := func() fetched {
-			for ; unasked <= last && len(coming) < segmentsAhead; unasked++ {
+			for ; unasked <= last && len(coming) < ahead; unasked++ {
 				result, name := make(chan fetched, 1), r.Head.segmentName(unasked)
 				fetching.Go(func() { result <- r.fetchSegment(ctx, name) })
 				coming = append(coming, result)
@@ -98,9 +110,9 @@ func (r *Reader) Segments(ctx context.Context, from, through uint64) iter.Seq2[*
 			if len(coming) == 0 {
 				return fetched{Segment: &Segment{Head: *r.Head}}
 			}
-			first := coming[0]
-			coming = coming[1:]
-			return <-first
+			first := <-coming[0]
+			coming, ahead = coming[1:], aheadAfter(ahead, first.Segment)
+			return first
 		}
 		for number, current := from, next(); number <= through; number++ {
 			following := next()
