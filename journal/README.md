@@ -137,6 +137,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Mending from a backup, and trusting one](mending-and-trusting-backups.md)
 - [What the site already has after a restore](repeats-after-a-restore.md)
 - [Cursors, counters and sequences that outlive a restore](what-outlives-a-restore.md)
+- [Restoring within a node's budget](restoring-within-a-budget.md)
+- [Queues and holds in replicated state, and their bounds](queues-and-their-bounds.md)
 - [A download across a restore is free](free-across-a-restore.md)
 
 ## Counting
