@@ -19,8 +19,8 @@ import (
 
 const (
 	inboxRowVersion = 1
-	// A heap that is full stores an eighth of the inbox's limit, in rows of about a batch's findings.
-	storedShare, rowsPerInbox = 8, inboxFindingsMax / outbox.BatchFindingsMax
+	// A heap that is full stores an eighth of the inbox's limit. A row has a batch's findings, and at most a 64th of that limit.
+	storedShare, rowShare = 8, 64
 	// putOffShare is the part of that limit which findings that are put off have besides.
 	putOffShare = 4
 )
@@ -88,7 +88,7 @@ func (s *Shard) storeIfFull(heap *arrivals, limit int) (stored []arrival) {
 	if len(*heap) < limit || !s.policy().Follows(model.StoredFindings) {
 		return nil
 	}
-	kept := len(*heap) - s.inboxMax/storedShare
+	kept, rowMax := max(0, len(*heap)-max(2, s.inboxMax/storedShare)), max(2, min(outbox.BatchFindingsMax, s.inboxMax/rowShare))
 	leaves := slices.Clone((*heap)[kept:])
 	*heap = slices.Delete(*heap, kept, len(*heap))
 	var sorted arrivals
@@ -103,7 +103,7 @@ func (s *Shard) storeIfFull(heap *arrivals, limit int) (stored []arrival) {
 	for first := 0; len(sorted) > 0; {
 		fsm.Pause(s.archive)
 		stored = append(stored, sorted.pop())
-		if len(sorted) == 0 || sorted[0].startMs != stored[first].startMs || len(stored)-first >= max(2, s.inboxMax/rowsPerInbox) {
+		if len(sorted) == 0 || sorted[0].startMs != stored[first].startMs || len(stored)-first >= rowMax {
 			heap.push(new(s.storeRow(stored[first:])))
 			first = len(stored)
 		}

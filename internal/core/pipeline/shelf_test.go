@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -22,7 +23,11 @@ type backlog struct {
 }
 
 func newBacklog(t *testing.T, findings int) *backlog {
-	b := &backlog{T: t, pair: pair{shards: map[fsm.Kind]fsm.StateMachine{}, nowMs: model.DayMs}, policy: model.DefaultPolicy(60_000, 60_000)}
+	return newBacklogUnder(t, model.DefaultPolicy(60_000, 60_000), findings)
+}
+
+func newBacklogUnder(t *testing.T, policy model.Policy, findings int) *backlog {
+	b := &backlog{T: t, pair: pair{shards: map[fsm.Kind]fsm.StateMachine{}, nowMs: model.DayMs}, policy: policy}
 	for _, group := range []fsm.Group{layout.TorrentGroups()[0], layout.MemberGroups()[0]} {
 		b.shards[group.Kind()] = StateMachines(layout, b.policy)(group, new(fsm.MemoryArchive))
 	}
@@ -82,6 +87,16 @@ func TestAMemberShardHasNotHadAllWhileFindingsAreShelved(t *testing.T) {
 func TestFindingsThatAreJudgedTooSlowlyLeaveMemory(t *testing.T) {
 	const inboxFull, findings = 1 << 18, 1<<18 + 4*uncheckedMax
 	b := newBacklog(t, findings)
+	err := b.courier.Drain()
+	turn, unread := ledger.NextTurn.Call(b, layout.MemberGroups()[0], new(codec.Empty))
+	if err := errors.Join(err, unread); err != nil || turn.Full || turn.Patience.Findings > inboxFull || b.box.Items() > 0 {
+		t.Errorf("the inbox has %d findings in memory, and the outbox %d items: %v", turn.Patience.Findings, b.box.Items(), err)
+	}
+}
+
+func TestAtLevel6FindingsThatAreJudgedTooSlowlyStayOnTheirShelf(t *testing.T) {
+	const inboxFull, findings = 1 << 18, 1<<18 + 4*uncheckedMax
+	b := newBacklogUnder(t, model.SixthLevelPolicy(60_000, 60_000), findings)
 	if err := b.courier.Drain(); !errors.Is(err, fsm.ErrUnavailable) {
 		t.Fatalf("an inbox that is never judged has taken all, or the error is %v", err)
 	}
