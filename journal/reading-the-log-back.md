@@ -16,7 +16,7 @@
 The earlier note refused a reader since "it needs an index, a checksum for each entry, and reads on the path of a sync". Each turned out small.
 
 - The index has 32 bytes for each record with entries, where an entry took 160 and its data. It is rebuilt at a start, so no format changed.
-- The checksum is in the index, one CRC-32C of each record as it is written.
+- The checksum is in the index, one CRC-32C of each record as it is written. With the index, `BenchmarkWrite` in memory went from 10.3 to 10.8 µs for a frame of four entries of 700 bytes, and from 14.2 to 15.7 µs at 3,500 bytes. Those are medians of three alternating runs on an idle machine, and the slowest were 11.2 and 11.4, and 15.2 and 16.7.
 - A read for a follower takes the log's lock only to look up its places. Only the copy that frees old files reads on the path of a sync, at most 256 records in a frame, and only while the log is three times what is live.
 
 ## How Raft gets them

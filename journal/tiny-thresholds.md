@@ -18,6 +18,8 @@ Three faults of 0.7.0 showed only once a node held 128 MiB of entries, and thous
 
 - The old mend first survived 75 seeds. The fault waited for the cluster to be whole before it restarted the node, and tiny logs are replaced by snapshots within a second. It now restarts the node within 5 ms of a status without damage, and catches the old mend at the second seed. That also showed that a replica stopped counting as damaged one sync too early, which is mended.
 - The split beside released entries heals by itself once the dead node returns, as all nodes do at the end of a run. So the fault holds other faults off, and requires a leader while that node is dead.
+- One seed then failed because a replica was removed from its group 6 ms before the restart, so that no status listed its damage. The check now covers the replicas that their groups count.
+- Another seed showed a real fault: a snapshot for a suspended voter was dropped unsent, so Raft waited for its end for good, and the voter never caught up. A test of full disks showed it at the same time.
 
 ## The review's planted faults
 

@@ -17,7 +17,7 @@ func (e *engine) transferWith(to roster.NodeID, request transfer.Request, run fu
 		return err
 	}
 	defer stream.Close()
-	conn, err := transfer.Open(stream, request)
+	conn, err := transfer.Open(stream, request.At(e.mesh.Level()))
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func (p *process) transferWith(t *task, to roster.NodeID, request transfer.Reque
 		back.closed = true
 	})
 	defer func() { there.closed = true }()
-	conn, err := transfer.Open(&stream{t, p, link{to, p.id}, back, there, delayMax}, request)
+	conn, err := transfer.Open(&stream{t, p, link{to, p.id}, back, there, delayMax}, request.At(p.store.Level()))
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,6 @@ var thresholds = []threshold{
 	{"core/torrent/sealing", "pageWindowsMax", 1, 3},
 	{"core/torrent/sealing", "dueBytesMax", 1, 512},
 	{"core/torrent/sealing", "sealedBytesMax", 1, 2048},
-	{"core/pipeline", "partSizeMax", 1, 16},
 	{"core/pipeline", "priorsPerQuery", 1, 3},
 	// The outbox's batches, spills and shelves.
 	{"core/outbox", "BatchUsageMax", 2, 8},

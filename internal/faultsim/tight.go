@@ -65,12 +65,23 @@ func spoilUnderANode(t *task, n *node) {
 		t.sleep(5 * time.Millisecond)
 	}
 	mended := !p.dead && told && !p.admitsDamage() && !n.diskFull
+	counted := slices.DeleteFunc(p.host.Status().Groups, func(g replica.GroupStatus) bool {
+		return !slices.ContainsFunc(g.Replicas, func(r replica.MemberStatus) bool { return r.Node == n.id }) // It has just been removed.
+	})
 	n.kill() // A start finds whatever is still damaged.
 	if n.start(); !mended || n.process == nil {
 		return
 	}
 	t.note("restarts_after_mending", n.id)
-	if n.process.dir.SetAsides.Load() > 0 || n.process.host.Count("damaged_replicas") > 0 {
+	hasGap := func(g replica.GroupStatus) bool {
+		saved := n.process.store.Boot.Saved[g.Group]
+		if saved == nil {
+			return false
+		}
+		log, err := saved.Kept()
+		return err != nil || log != nil && log.Gap != nil
+	}
+	if n.process.dir.SetAsides.Load() > 0 || slices.ContainsFunc(counted, hasGap) {
 		t.fail(durability, "node %d said that it had mended its files, and a restart finds them damaged", n.id)
 	}
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"io"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -11,13 +12,31 @@ import (
 // So it must hold no lock, for which the data directory's own serves, and may change no file.
 type fencedFiles struct {
 	vfs.FS
-	wedged <-chan struct{}
+	store *Store
+}
+
+// retryPause comes before each file that a failed store begins, since Pebble repeats a failed flush or compaction without one.
+const retryPause = 20 * time.Millisecond
+
+// wedge gives the database up.
+func (s *Store) wedge() { s.wedgeOnce.Do(func() { close(s.wedged) }) }
+
+// unlessWedged runs a write, which may wait for room that no flush will make.
+func (s *Store) unlessWedged(write func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- write() }()
+	select {
+	case err := <-done:
+		return err
+	case <-s.wedged:
+		return s.failure
+	}
 }
 
 // pass never returns once the database has given up, since an error would be retried for ever.
 func (f fencedFiles) pass() {
 	select {
-	case <-f.wedged:
+	case <-f.store.wedged:
 		select {}
 	default:
 	}
@@ -28,6 +47,12 @@ func (fencedFiles) Lock(string) (io.Closer, error) { return io.NopCloser(nil), n
 
 // Create implements vfs.FS.
 func (f fencedFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if s := f.store; s.Err() != nil {
+		time.Sleep(retryPause)
+		if category == flushWrites && s.stalled.Load() { // It ends here, so that no flush is under way once the writers go on.
+			s.wedge()
+		}
+	}
 	f.pass()
 	return f.FS.Create(name, category)
 }

@@ -154,9 +154,11 @@ func (g *Group) commit(batch *pebble.Batch, mark uint64) error {
 		err = batch.Set(g.keys.mark(), encodeMark(stored.mark, stored.gap), nil)
 	}
 	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = g.store.unlessWedged(func() error { return errors.Join(batch.Commit(pebble.NoSync), batch.Close()) })
+	} else {
+		err = errors.Join(err, batch.Close())
 	}
-	if err = errors.Join(err, batch.Close()); err != nil {
+	if err != nil {
 		g.store.fail(err)
 		return err
 	}

@@ -54,7 +54,8 @@ type Store struct {
 	failed    chan struct{}
 	failure   error
 	wedgeOnce sync.Once
-	wedged    chan struct{} // closed once Pebble has given up while holding its locks
+	wedged    chan struct{} // closed once Pebble has given up while holding its locks, or would keep a write waiting for ever
+	stalled   atomic.Bool   // a write waits for a flush
 
 	// hot is set while a compaction takes flushed tables.
 	hot atomic.Bool
@@ -141,7 +142,7 @@ func deleteOptionsFiles(files vfs.FS, dir string) error {
 
 func (s *Store) options(files vfs.FS, logger *slog.Logger, mode Mode) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          yieldingFiles{fencedFiles{disk.Rereading(files, s.fail), s.wedged}},
+		FS:                          yieldingFiles{fencedFiles{disk.Rereading(files, s.fail), s}},
 		ReadOnly:                    mode == Salvage,
 		DisableConsistencyCheck:     true, // CheckFiles does that, and says which failure is damage
 		DisableAutomaticCompactions: mode != Serving,
@@ -158,6 +159,8 @@ func (s *Store) options(files vfs.FS, logger *slog.Logger, mode Mode) *pebble.Op
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.fail,
 			CompactionBegin: func(info pebble.CompactionInfo) { s.hot.Store(len(info.Input) > 0 && info.Input[0].Level == 0) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.stalled.Store(true) },
+			WriteStallEnd:   func() { s.stalled.Store(false) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
 		},
 	}
@@ -224,9 +227,12 @@ func (s *Store) flush() error {
 		return s.Err()
 	}
 	covered := s.commits.Load()
-	done, err := s.db.AsyncFlush()
-	if err != nil {
-		return classify(err)
+	var done <-chan struct{}
+	if err := s.unlessWedged(func() (err error) {
+		done, err = s.db.AsyncFlush()
+		return err
+	}); err != nil {
+		return cmp.Or(s.Err(), classify(err))
 	}
 	select {
 	case <-done:
@@ -348,6 +354,6 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 		}
 	}
 	l.store.fail(cause)
-	l.store.wedgeOnce.Do(func() { close(l.store.wedged) })
+	l.store.wedge()
 	select {}
 }

@@ -55,6 +55,8 @@ type Request struct {
 	Group   fsm.Group
 	Index   uint64
 	Note    []byte
+	// checked says that what is packed has a checksum for each part; feature level 7.
+	checked bool
 }
 
 // Code implements codec.Value.
@@ -64,6 +66,9 @@ func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Group)
 	codec.Uint(c, &r.Index)
 	codec.Bytes(c, &r.Note)
+	if codec.Tail(c, r.checked) {
+		codec.Bool(c, &r.checked)
+	}
 }
 
 // Stream is a connection that carries one transfer.
@@ -74,7 +79,8 @@ type Stream interface {
 
 // Conn is one end of a transfer. Read returns io.EOF only once the other end has succeeded.
 type Conn struct {
-	stream Stream
+	stream  Stream
+	request Request
 
 	in, unread, out []byte
 	status          error // of the other end, once it is known
@@ -82,7 +88,7 @@ type Conn struct {
 
 // Open sends a request.
 func Open(stream Stream, request Request) (*Conn, error) {
-	return &Conn{stream: stream}, disk.WriteRecord(stream, codec.Encode(&request))
+	return &Conn{stream: stream, request: request}, disk.WriteRecord(stream, codec.Encode(&request))
 }
 
 // Serve reads a request, lets answer serve it, and sends the outcome as the status.
@@ -91,7 +97,7 @@ func Serve(stream Stream, answer func(*Request, *Conn) error) error {
 	if err := ReadValue(stream, &request); err != nil {
 		return err
 	}
-	c := &Conn{stream: stream}
+	c := &Conn{stream: stream, request: request}
 	if err := c.end(answer(&request, c)); err != nil {
 		return fmt.Errorf("%v: %w", request.Group, err)
 	}

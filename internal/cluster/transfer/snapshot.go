@@ -47,6 +47,7 @@ func (c *Conn) SendSnapshot(history *archive.Group, snapshot io.Reader, length i
 		pack = disk.PackLightly
 	}
 	if err := c.end(pack(c, func(w io.Writer) error {
+		w = c.request.writerTo(w)
 		if err := history.Export(w, archive.Since(uint64(theirs))); err != nil {
 			return err
 		}
@@ -119,7 +120,7 @@ func WriteHistory(w io.Writer, request *Request, history *archive.Group) error {
 			return err
 		}
 	}
-	return disk.Pack(w, func(w io.Writer) error { return history.Export(w, span) })
+	return disk.Pack(w, func(w io.Writer) error { return history.Export(request.writerTo(w), span) })
 }
 
 // HistoryBetween is the request of a reader that also takes the log from there on, so that later deletions cost it nothing.
@@ -141,5 +142,5 @@ func (c *Conn) FillHistory(store *datadir.Store, group fsm.Group) error {
 func (c *Conn) unpackInLane(read func(io.Reader) error) error {
 	turn := yield.Stream(yield.Compressing)
 	defer turn.End()
-	return disk.Unpack(turn.Between(c), read)
+	return disk.Unpack(turn.Between(c), func(r io.Reader) error { return read(c.request.readerOf(r)) })
 }
