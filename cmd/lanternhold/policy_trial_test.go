@@ -30,7 +30,7 @@ func TestAReplayUnderAPolicyForetellsASiteThatHasIt(t *testing.T) {
 	}
 	outcome := func(site *apitest.Site, id model.MemberID) ledger.Outcome {
 		m := apitest.Call(t, site, api.GetMember, api.MemberRef{ID: id})
-		return ledger.Outcome{Standing: m.Standing, Credited: m.Credited, Held: m.Held, Forfeited: m.Forfeited}
+		return ledger.Outcome{Standing: m.Standing, Credited: m.Credited, Held: m.Held, Forfeited: m.Forfeited, Compensated: m.Compensated}
 	}
 	observing := start("observe")
 	for enforcement, changed := range map[string]int{"observe": 0, "hold": 1, "convict": 2} {

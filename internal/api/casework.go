@@ -19,6 +19,7 @@ type NoteList struct {
 type NewNote struct {
 	MemberRef
 	Text string `json:"text" arg:"" required:"" secret:"" help:"Up to 2,000 bytes, on one line or several. Only staff see it."`
+	Case bool   `json:"case,omitempty" help:"The note is on the member's whole case, so it outlasts this member's erasure."`
 }
 
 // NoteRef names a note.
@@ -41,14 +42,8 @@ var (
 			_, err := c.Directory.Member(r.ID)
 			return c.notesOn(r.ID), err
 		}, in(rowsRoom))
-	AddNote = operation("cases.note", "POST /v1/members/{id}/notes", ScopeModerate, "Add a note to a member, and so to any case that it is in.",
-		func(c call, r *NewNote) (Done, error) {
-			note := directory.CaseNote{Member: r.ID, Actor: c.who.Name, Text: strings.TrimSpace(strings.ReplaceAll(r.Text, "\r\n", "\n"))}
-			if err := c.needRule(model.CaseNotes); err != nil {
-				return done(err)
-			}
-			return done(do(c, directory.AddNote, &note))
-		})
+	AddNote = operation("cases.note", "POST /v1/members/{id}/notes", ScopeModerate, "Add a note to a member. The others of its case keep a copy.",
+		func(c call, r *NewNote) (Done, error) { return done(c.addNote(r)) })
 	RemoveNote = operation("cases.remove_note", "DELETE /v1/members/{id}/notes/{note}", ScopeModerate, "Remove a note.",
 		func(c call, r *NoteRef) (Done, error) {
 			if err := c.needRule(model.CaseNotes); err != nil {
@@ -94,15 +89,39 @@ func (c call) assignCase(r *CaseAssignment) error {
 	if err := cmp.Or(unknown, c.needRule(model.CaseNotes)); err != nil {
 		return err
 	}
-	groups, delay, err := c.caseGroups()
-	if err = cmp.Or(err, delay.failure()); err != nil {
+	members, err := c.fellowsOf(r.ID)
+	if err != nil {
 		return err
 	}
-	members := []model.MemberID{r.ID}
-	if i := indexOfCase(groups, r.ID); i >= 0 {
-		members = membersOf(groups[i])
-	}
 	return do(c, directory.AssignCase, &directory.Assignment{Members: members, Owner: *r.Owner, From: r.From})
+}
+
+// fellowsOf returns the members of the case that a member is in, or that member alone.
+func (s *Service) fellowsOf(member model.MemberID) ([]model.MemberID, error) {
+	groups, delay, err := s.caseGroups()
+	if i := indexOfCase(groups, member); i >= 0 {
+		return membersOf(groups[i]), cmp.Or(err, delay.failure())
+	}
+	return []model.MemberID{member}, cmp.Or(err, delay.failure())
+}
+
+// noteCopiesMax keeps one note on a huge case from using up the room for all.
+const noteCopiesMax = 200
+
+func (c call) addNote(r *NewNote) error {
+	note := directory.CaseNote{Member: r.ID, Actor: c.who.Name, Text: strings.TrimSpace(strings.ReplaceAll(r.Text, "\r\n", "\n"))}
+	if err := c.needRule(model.CaseNotes); err != nil {
+		return err
+	}
+	if c.needRule(model.SharedNotes) != nil {
+		return do(c, directory.AddNote, &note)
+	}
+	members, err := c.fellowsOf(r.ID)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(members, func(member model.MemberID) bool { return member == r.ID })
+	return do(c, directory.AddSharedNote, &directory.SharedNote{CaseNote: note, Members: append(others[:min(len(others), noteCopiesMax-1)], r.ID), OnCase: r.Case})
 }
 
 func indexOfCase(groups [][]*party, member model.MemberID) int {

@@ -25,7 +25,10 @@ var Correct = operation("members.correct", "POST /v1/members/{id}/corrections", 
 	"Add to a member's upload or download on the site, or take from it. This goes into totals of its own.",
 	func(c call, r *CorrectionRequest) (DecidedMember, error) {
 		decided := DecidedMember{ID: r.ID}
-		_, unknown := c.Directory.Member(r.ID)
+		member, unknown := c.Directory.Member(r.ID)
+		if member.Erased {
+			return decided, fsm.Refuse(fsm.Conflict, "member %d is erased, so it has no totals on the site to correct", r.ID)
+		}
 		if err := cmp.Or(unknown, r.check(), c.needRule(model.OperatorsTools)); err != nil {
 			return decided, err
 		}

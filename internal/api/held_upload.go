@@ -81,6 +81,7 @@ var (
 			if err != nil {
 				return held.Preview{}, err
 			}
+			cluster.Forecast = c.repricer().Forecast
 			return cluster.Preview(r)
 		}, readOnly, in(bulkRoom), slow)
 	ReleaseHeld = operation("held.release", "POST /v1/held/release", ScopeModerate,
@@ -106,6 +107,8 @@ type RankedMember struct {
 	Name       string         `json:"name,omitempty"`
 	Standing   judge.Standing `json:"standing"`
 	Banned     bool           `json:"banned"`
+	Disabled   bool           `json:"disabled,omitempty" help:"Whether the site has disabled the member."`
+	Erased     bool           `json:"erased,omitempty"`
 	InDoubt    int64          `json:"in_doubt" help:"Bytes that are held after their verdict."`
 	Claimed    int64          `json:"claimed"`
 	UnprovenMs int64          `json:"unproven_ms" help:"seeded_ms less verified_seeded_ms."`
@@ -163,8 +166,9 @@ func (s *Service) rank(r *RankingListing, request ledger.RankingRequest) (Rankin
 	}
 	ranking.Members, err = fanout.Each(all.Items, func(rank ledger.Rank) (RankedMember, error) {
 		a, err := ledger.GetMember.Call(s.Cluster, s.Layout.MemberGroup(rank.Member), &rank.Member)
+		listed, _ := s.Directory.Member(rank.Member) // an unknown one is neither disabled nor erased
 		row := RankedMember{
-			rank.Member, s.Directory.MemberName(rank.Member), a.Standing, a.Banned, a.JudgedHeld(), a.Claimed,
+			rank.Member, s.Directory.MemberName(rank.Member), a.Standing, a.Banned, listed.Disabled, listed.Erased, a.JudgedHeld(), a.Claimed,
 			a.SeededMs - a.Storage.VerifiedMs, a.SeededMs, storageTotalsOf(&a.Storage),
 		}
 		row.Ports = nil

@@ -26,11 +26,19 @@ type Hold struct {
 	Code          *holdreason.Code `json:"code,omitempty" help:"The stable code of the latest verdict that did not credit everything, as in GET /v1/members/{id}/held."`
 	Reason        string           `json:"reason,omitempty" help:"That verdict's, as it read then, unless reason_updated is set."`
 	ReasonUpdated bool             `json:"reason_updated,omitempty" help:"Whether the swarm has moved on since that verdict, so that reason says what holds the bytes now, and what would release them."`
+	ByReason      []HeldPart       `json:"by_reason,omitempty" help:"The bytes in doubt by their code, the largest first."`
 	WindowStartMs int64            `json:"window_start,omitempty" help:"The window of that verdict."`
 	NextLookMs    int64            `json:"next_look_at,omitempty" help:"When the torrent's next window falls due. Without it, the swarm's next traffic brings one."`
 	Deleted       bool             `json:"deleted,omitempty" help:"Whether the torrent is deleted. Its pending bytes still get their verdict, but no new download can back those in doubt."`
 
 	awaitedDownloads bool
+}
+
+// HeldPart is the bytes on one torrent that are in doubt for one reason.
+type HeldPart struct {
+	Code    holdreason.Code `json:"code"`
+	Bytes   int64           `json:"bytes"`
+	Release string          `json:"release" help:"What the member is told would release them."`
 }
 
 // HoldListing asks for a page of a member's holds.
@@ -63,6 +71,9 @@ var Holds = operation("members.holds", "GET /v1/members/{id}/holds", ScopeReview
 			return step.Position < account.Last
 		})
 		holds.compensate(totalsOf(&account).Compensated)
+		if err == nil {
+			err = holds.addReasons(c.Service, r.ID)
+		}
 		if err == nil {
 			list.Delay, err = holds.addOutlooks(c.Service, r.ID)
 		}
@@ -133,6 +144,32 @@ func (b *holdTable) add(step *ledger.StoredStep) {
 	for i := 0; step.Kind == ledger.StepPardon && step.Unpaid.Bytes == 0 && i < len(b.rows); i++ {
 		b.rows[i].Compensated = b.rows[i].Forfeited
 	}
+}
+
+// addReasons divides the bytes in doubt by reason. Where the ledger knows all their torrents, it also corrects the guess at which were paid.
+func (b *holdTable) addReasons(s *Service, member model.MemberID) error {
+	if !new(s.Directory.Policy()).Follows(model.StaffSeeTheHolds) {
+		return nil
+	}
+	held, err := askLedger(s, member, ledger.ReadHeldNow, &member)
+	byTorrent := map[model.InfoHash]*[holdreason.Count]int64{}
+	for _, h := range held {
+		byTorrent[h.InfoHash] = cmp.Or(byTorrent[h.InfoHash], new([holdreason.Count]int64))
+		byTorrent[h.InfoHash][h.Reason] += h.Bytes
+	}
+	for i := 0; i < len(b.rows) && err == nil; i++ {
+		row, inDoubt := &b.rows[i], int64(0)
+		for code, bytes := range cmp.Or(byTorrent[row.InfoHash], new([holdreason.Count]int64)) {
+			if inDoubt += bytes; bytes > 0 {
+				row.ByReason = append(row.ByReason, HeldPart{holdreason.Code(code), bytes, holdreason.Code(code).Release()})
+			}
+		}
+		slices.SortStableFunc(row.ByReason, func(a, b HeldPart) int { return cmp.Compare(b.Bytes, a.Bytes) })
+		if byTorrent[model.InfoHash{}] == nil {
+			row.Recovering, row.Released = inDoubt, max(0, row.Released+row.Recovering-inDoubt)
+		}
+	}
+	return err
 }
 
 // compensate shows, against the torrents held longest, the part of a member's total that no pardon explains.

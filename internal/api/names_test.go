@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -61,7 +62,7 @@ func TestHoldsByTorrentAddUpToTheTotals(t *testing.T) {
 			all.Released += hold.Released
 		}
 		totals := apitest.Call(t, site, api.GetMember, ref)
-		if want := (api.Hold{Pending: totals.Pending, Recovering: totals.Held - totals.Pending, Forfeited: totals.Forfeited, Compensated: totals.Compensated}); sum != want {
+		if want := (api.Hold{Pending: totals.Pending, Recovering: totals.Held - totals.Pending, Forfeited: totals.Forfeited, Compensated: totals.Compensated}); !reflect.DeepEqual(sum, want) {
 			t.Errorf("member %d: holds add up to %+v, want %+v", m.Member, sum, want)
 		}
 		all.Pending, all.Recovering, all.Compensated = all.Pending+sum.Pending, all.Recovering+sum.Recovering, all.Compensated+sum.Compensated

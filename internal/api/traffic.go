@@ -3,10 +3,14 @@ package api
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/announcelog"
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/traffic"
 )
 
@@ -20,9 +24,9 @@ type TrafficRequest struct {
 // TrafficRow is the requests of one address, or of one member.
 type TrafficRow struct {
 	Address  string         `json:"address" help:"An IPv4 address, or an IPv6 network of 64 bits. For a member it is one of its latest."`
-	Member   model.MemberID `json:"member,omitempty" help:"For an address it is one of its latest. It is absent if no passkey was anyone's."`
+	Member   model.MemberID `json:"member,omitempty" help:"For an address it is the one that sent most, if any did. It is absent if most passkeys were nobody's."`
 	Name     string         `json:"name,omitempty"`
-	Several  bool           `json:"several,omitempty" help:"Whether the address had more than one member, or the member more than one address."`
+	Several  bool           `json:"several,omitempty" help:"Whether the address had more than one sender, or the member more than one address."`
 	Requests int64          `json:"requests" help:"It is an estimate on a node with over 500 a second."`
 	Cause    string         `json:"cause,omitempty" help:"That of one of the latest refusals."`
 	Banned   bool           `json:"address_banned,omitempty"`
@@ -54,11 +58,38 @@ var GetTraffic = operation("peers.traffic", "GET /v1/traffic", ScopePeers,
 		minutes := traffic.Minutes(cmp.Or(r.Minutes, trafficMinutesDefault))
 		answers, complete := c.AskTraffic(codec.Encode(&minutes))
 		report, err := traffic.Merge(answers, trafficRowsMax)
+		c.markShared(&report)
 		return Traffic{
 			(c.NowMs()/minuteMs - int64(minutes)) * minuteMs, report.All.Requests, report.Refused.Requests, !complete,
 			c.trafficRows(report.All.Addresses), c.trafficRows(report.All.Members), c.trafficRows(report.Refused.Addresses), c.trafficRows(report.Refused.Members),
 		}, err
 	}, in(rowsRoom))
+
+// floodShare is chosen: an address with one request in so many stands out.
+const floodShare = 10
+
+// markShared looks for other members' live peers at the address that stands out in each ranking. Its flood has thinned
+// the sample, which then misses them, and it is the one that staff will ban.
+func (s *Service) markShared(report *traffic.Report) {
+	found := map[netip.Prefix][]torrent.Peer{}
+	for _, ranking := range [...]*traffic.Ranking{&report.All, &report.Refused} {
+		if len(ranking.Addresses) == 0 || ranking.Addresses[0].Several || ranking.Addresses[0].Count < ranking.Requests/floodShare {
+			continue
+		}
+		top := &ranking.Addresses[0]
+		if _, searched := found[top.Range]; !searched {
+			// A shard that does not answer leaves the sample's word.
+			shards, _, _ := fanout.Serving(s.Layout.TorrentGroups(), func(shard fsm.Group) (peerSample, error) {
+				return s.searchShard(shard, torrent.PeerSearch{Range: top.Range})
+			})
+			found[top.Range] = nil
+			for _, shard := range fanout.Present(shards) {
+				found[top.Range] = append(found[top.Range], shard.peers...)
+			}
+		}
+		top.Several = slices.ContainsFunc(found[top.Range], func(p torrent.Peer) bool { return p.Member != top.Member })
+	}
+}
 
 func (s *Service) trafficRows(counted []traffic.Row) (rows []TrafficRow) {
 	for _, row := range counted {

@@ -57,7 +57,7 @@ func detailOf(detail string) string {
 }
 
 // byteFields are those that hold bytes, and do not say so in their names.
-var byteFields = []string{"upload", "download", "up_to", "awarded", "size", "piece_length"}
+var byteFields = []string{"upload", "download", "up_to", "awarded", "after_repricing", "size", "piece_length"}
 
 // valueOf spells out the value of a request's field, or of a changed one.
 func valueOf(field string, value any) string {

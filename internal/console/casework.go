@@ -33,7 +33,7 @@ func (v *visit) Casework(member model.MemberID, owner directory.Owner, notes []d
 }
 
 func (v *visit) addNote() error {
-	note := api.NewNote{Text: v.field("text")}
+	note := api.NewNote{Text: v.field("text"), Case: v.field("case") != ""}
 	err := v.bind(&note.MemberRef)
 	if err == nil {
 		_, err = run(v, api.AddNote, &note)

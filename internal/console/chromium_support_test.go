@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/traffic"
@@ -139,5 +140,57 @@ func TestWorkingACaseTogetherInChromium(t *testing.T) {
 		c.visit(name("cases-mine"), "only the cases of ada", click("#mine"))
 		c.visit(name("member-noted"), "Asked by mail", click(`h2 a`))
 		c.visit(name("note-removed"), "The note is removed", click(".remove-note"))
+	})
+}
+
+func TestAReleasePaysOnlyTheChoiceOnTheScreenInChromium(t *testing.T) {
+	atEachWidth(t, func(c chromium, site *apitest.Site, visit func(name, text string, actions ...step)) {
+		c.visit("release", "cannot be taken back", chromedp.Navigate(site.URL+"/console/held/release"))
+		visit("previewed", "Nothing has been paid yet", enter(`input[name="members"]`, "1, 2"), click("#preview"))
+		if open := do(c, chromedp.Evaluate[int](`document.querySelectorAll(".fields :is(input:not([type=hidden]), select):enabled").length`)); open != 0 {
+			t.Errorf("%d fields can be changed beside the button that pays", open)
+		}
+		visit("changing", "Preview", click("#change"))
+		if do(c, chromedp.Evaluate[bool](`!!document.querySelector("#pay") || document.querySelector("[name=members]").value != "1, 2"`)) {
+			t.Error("the earlier choice can be paid while it is changed, or is gone")
+		}
+		visit("previewed-again", "Nothing has been paid yet", chromedp.SetValue(chromedp.CSS(`input[name="members"]`), "1"), click("#preview"))
+		visit("released", "Members paid: 1.", enter(`input[name="reason"]`, "After the outage"), click("#pay"))
+	})
+}
+
+func TestStaffSeeEachReasonAndWhoIsDisabledInChromium(t *testing.T) {
+	atEachWidth(t, func(c chromium, site *apitest.Site, visit func(name, text string, actions ...step)) {
+		site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: model.InfoHash{0xa0}, WindowStartMs: site.Engine.NowMs(), Claimed: 5e6, Hold: evidence.HoldOwnTransfer})
+		c.visit("holds", "only the site's staff can release it", chromedp.Navigate(site.URL+"/console/members/1/holds"))
+		c.visit("holds-by-reason", "1.1 GB, swarm mismatch: It is released once", chromedp.Reload())
+		apitest.Call(t, site, api.ChangeMember, api.MemberChange{MemberRef: api.MemberRef{ID: 2}, Disabled: new(true)})
+		visit("held-disabled", "disabled", chromedp.Navigate(site.URL+"/console/held"))
+		visit("release-disabled", "banned, disabled or erased", chromedp.Navigate(site.URL+"/console/held/release?standing=good&swarm_mismatch=on"))
+	})
+}
+
+func TestAFloodIsPinnedOnNobodyElseAtItsAddressInChromium(t *testing.T) {
+	atEachWidth(t, func(c chromium, site *apitest.Site, visit func(name, text string, actions ...step)) {
+		from, unixSec := netip.MustParseAddr("192.0.2.9"), site.Engine.NowMs()/1000
+		for _, member := range append(make([]model.MemberID, 300), 2) {
+			site.Traffic.Add(unixSec, site.Traffic.Draw(unixSec, false), traffic.Request{From: from, Member: member})
+		}
+		visit("traffic", "no member and others", chromedp.Navigate(site.URL+"/console/traffic"))
+	})
+}
+
+func TestACasesNotesOutlastItsLowestMemberInChromium(t *testing.T) {
+	atEachWidth(t, func(c chromium, site *apitest.Site, _ func(name, text string, actions ...step)) {
+		for _, pair := range [][2]model.MemberID{{1, 2}, {2, 1}} {
+			concern := ledger.Concerns{{Member: pair[0], Kind: ledger.ConcernSharedAddress, Amount: 2, Others: pair[1:]}}
+			if _, err := ledger.RaiseConcerns.Call(site.Engine.Caller(), site.Engine.Layout().MemberGroup(pair[0]), &concern); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.visit("ring", "Nobody has this case", chromedp.Navigate(site.URL+"/console/cases/1"))
+		c.visit("ring-noted", "Do not ban yet", enter(`textarea`, "Do not ban yet"), click("#add-note"))
+		apitest.Call(t, site, api.EraseMember, api.MemberRef{ID: 1})
+		c.visit("ring-after-erasure", "Do not ban yet", chromedp.Navigate(site.URL+"/console/members/2"))
 	})
 }

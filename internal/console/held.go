@@ -106,7 +106,7 @@ func (v *visit) previewRelease() error {
 		Problem string
 		Preview *held.Preview
 	}{releaseForm: v.releaseForm()}
-	if page.Standing == "" {
+	if page.Standing == "" || v.field("change") != "" {
 		return v.show("release", page)
 	}
 	choice, err := page.choice()
@@ -128,7 +128,7 @@ func (v *visit) release() error {
 	}
 	receipt, err := run(v, api.ReleaseHeld, &held.Order{Choice: choice, Seen: v.field("seen"), Reason: v.field("reason")})
 	notice := fmt.Sprintf("Released: %s, for which the site pays %s. Members paid: %s.",
-		model.FormatBytes(receipt.Bytes), model.FormatBytes(receipt.Awarded), count(receipt.Members))
+		model.FormatBytes(receipt.Bytes), model.FormatBytes(receipt.Net()), count(receipt.Members))
 	return v.finish(notice, err)
 }
 

@@ -31,13 +31,13 @@ type policyPage struct {
 type trialSummary struct {
 	api.TrialPage
 	Count, Standings int
-	More, Less       int64 // credited bytes
+	More, Less       int64 // paid bytes
 	IsLaterPart      bool
 }
 
 func (s *trialSummary) add(page *api.TrialPage) {
 	s.Members, s.Next, s.Count = s.Members+page.Members, page.Next, s.Count+len(page.Changed)
-	gain := func(c ledger.ChangedOutcome) int64 { return c.WouldBe.Credited - c.Is.Credited }
+	gain := func(c ledger.ChangedOutcome) int64 { return c.WouldBe.Paid() - c.Is.Paid() }
 	standings := func(c ledger.ChangedOutcome) int {
 		if c.Is.Standing == c.WouldBe.Standing {
 			return 0

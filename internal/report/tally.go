@@ -37,8 +37,7 @@ type Tally struct {
 type records struct{ hold, convict ledger.Restaged }
 
 func (r *records) upload() Upload {
-	withheld := func(r *ledger.Restaged) int64 { return r.Judged - r.Credited }
-	return Upload{r.hold.Judged, withheld(&r.hold), withheld(&r.convict)}
+	return Upload{r.hold.Judged, r.hold.Withheld(), r.convict.Withheld()}
 }
 
 func (u Upload) plus(more Upload) Upload {

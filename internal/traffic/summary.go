@@ -16,17 +16,20 @@ const (
 	rowsKept = 128
 )
 
-// Row is the requests of one address or of one member. Its other fields are those of the latest of them.
+// Row is the requests of one address or of one member. An address has the member that sent most of them, if any did, and zero stands for
+// all passkeys that are nobody's. The other fields are those of the latest of them.
 type Row struct {
 	// Range is an IPv4 address or an IPv6 network.
 	Range  netip.Prefix
 	Member model.MemberID
 	Cause  model.Cause
-	// Several says that an address had more than one member, or a member more than one address.
+	// Several says that an address had more than one sender, or a member more than one address.
 	Several bool
 	Count   int64
 	// draws is the size of the sample behind Count.
 	draws int64
+	// outvoted is the requests that are paired off between different senders, as in Boyer and Moore's vote. It is not sent.
+	outvoted int64
 }
 
 // Code implements codec.Value.
@@ -50,9 +53,15 @@ func (r *Row) byMember() key  { return key{member: r.Member} }
 
 // absorb adds a later row with the same key.
 func (r *Row) absorb(later *Row) {
-	otherMember := r.Member != 0 && later.Member != 0 && r.Member != later.Member
-	r.Several = r.Several || later.Several || otherMember || r.draws > 0 && r.Range != later.Range
-	r.Range, r.Member, r.Cause = later.Range, cmp.Or(later.Member, r.Member), later.Cause
+	r.Several = r.Several || later.Several || r.draws > 0 && (r.Member != later.Member || r.Range != later.Range)
+	r.Range, r.outvoted = later.Range, r.outvoted+later.outvoted
+	lead, laterLead := r.Count+later.outvoted-r.outvoted, later.Count-later.outvoted
+	if r.Member != later.Member {
+		r.outvoted += 2 * min(lead, laterLead)
+	}
+	if r.Member == later.Member || laterLead >= lead {
+		r.Member, r.Cause = later.Member, later.Cause
+	}
 	r.Count, r.draws = r.Count+later.Count, r.draws+later.draws
 }
 

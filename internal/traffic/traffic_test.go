@@ -120,3 +120,19 @@ func BenchmarkRequestAtThePeak(b *testing.B) {
 		l.note(startSec+int64(i/20_000), Request{From: numbered(i), Member: model.MemberID(1 + i%400_000)})
 	}
 }
+
+func TestAnAddressNamesTheSenderOfMostOfItsRequests(t *testing.T) {
+	from := netip.MustParseAddr("192.0.2.1")
+	for _, flooder := range []model.MemberID{0, 7} {
+		nodes := []*Log{{}, {}}
+		for i := range int64(400) {
+			nodes[0].note(startSec+i/2, Request{From: from, Member: flooder})
+		}
+		for _, node := range nodes {
+			node.note(startSec+200, Request{From: from, Member: 3})
+		}
+		if top := report(t, startSec+200, 10, nodes...).All.Addresses[0]; top.Member != flooder || top.Count != 402 || !top.Several {
+			t.Errorf("a flood of member %d has the row %+v", flooder, top)
+		}
+	}
+}

@@ -88,19 +88,41 @@ type seen struct {
 	ID       ledger.ReleaseID
 	HeldByMs int64
 	// Digest is that of the preview's pages.
-	Digest uint64
+	Digest   uint64
+	forecast forecast
 }
 
-func (c *Cluster) seenOf(l *ledger.Selection, digest uint64) seen {
-	sum := sha256.Sum256(fmt.Appendf(codec.Encode(l), " %d %d", digest, c.Epoch))
-	return seen{ledger.ReleaseID(binary.BigEndian.Uint64(sum[:])), l.HeldByMs, digest}
+// forecast is what repricings will correct, if a release awards all that its preview showed.
+type forecast struct{ Repriced, Awarded int64 }
+
+// at returns the share for a release that has awarded so much.
+func (f forecast) at(awarded int64) int64 {
+	if f.Repriced < 0 {
+		return -model.Scale(-f.Repriced, awarded, f.Awarded)
+	}
+	return model.Scale(f.Repriced, awarded, f.Awarded)
+}
+
+func (c *Cluster) seenOf(l *ledger.Selection, digest uint64, f forecast) seen {
+	covered := fmt.Appendf(codec.Encode(l), " %d %d", digest, c.Epoch)
+	if f.Repriced == 0 {
+		f = forecast{}
+	} else {
+		covered = fmt.Append(covered, f)
+	}
+	sum := sha256.Sum256(covered)
+	return seen{ledger.ReleaseID(binary.BigEndian.Uint64(sum[:])), l.HeldByMs, digest, f}
 }
 
 // seenPrefix keeps the text from beginning with a dash, which a command line would take for a flag.
 const seenPrefix = "r"
 
 func (s seen) String() string {
-	raw, _ := binary.Append(nil, binary.BigEndian, s) // its size is fixed
+	words := []uint64{uint64(s.ID), uint64(s.HeldByMs), s.Digest}
+	if s.forecast != (forecast{}) {
+		words = append(words, uint64(s.forecast.Repriced), uint64(s.forecast.Awarded))
+	}
+	raw, _ := binary.Append(nil, binary.BigEndian, words) // numbers always encode
 	return seenPrefix + base64.RawURLEncoding.EncodeToString(raw)
 }
 
@@ -110,9 +132,11 @@ func (c *Cluster) resume(choice *Choice, text string) (l ledger.Selection, s see
 		return l, s, err
 	}
 	raw, _ := base64.RawURLEncoding.DecodeString(text[min(len(text), len(seenPrefix)):]) // any fault shows below
-	_, _ = binary.Decode(raw, binary.BigEndian, &s)
+	var words [5]uint64
+	_, _ = binary.Decode(raw, binary.BigEndian, words[:min(len(words), len(raw)/8)])
+	s = seen{ledger.ReleaseID(words[0]), int64(words[1]), words[2], forecast{int64(words[3]), int64(words[4])}}
 	switch l.HeldByMs = s.HeldByMs; {
-	case c.seenOf(&l, s.Digest).String() != text:
+	case c.seenOf(&l, s.Digest, s.forecast).String() != text:
 		return l, s, invalid("seen", "is not from a preview of this choice in this cluster")
 	case c.NowMs-s.HeldByMs > ledger.ReleaseValidMs:
 		return l, s, fsm.Refuse(fsm.Conflict, "the preview is over a day old; make a new one")

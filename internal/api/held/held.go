@@ -5,6 +5,8 @@ package held
 import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Cluster is what the workflows need of a node, for one request.
@@ -16,4 +18,6 @@ type Cluster struct {
 	NowMs     int64
 	// Epoch changes with a restore.
 	Epoch uint64
+	// Forecast is reprice.Cluster's.
+	Forecast func(shard fsm.Group, paid ledger.Releasables) (map[model.MemberID]int64, error)
 }

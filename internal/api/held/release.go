@@ -32,11 +32,24 @@ type Payee struct {
 	Torrents int            `json:"torrents"`
 	Bytes    int64          `json:"bytes"`
 	Awarded  int64          `json:"awarded"`
+	Repriced int64          `json:"repriced,omitempty" help:"As for the whole release."`
 }
+
+// Net returns what the member is left with.
+func (p Payee) Net() int64 { return p.Awarded + p.Repriced }
+
+// Sums is what a release pays.
+type Sums struct {
+	ledger.Released
+	Repriced int64 `json:"repriced,omitempty" help:"What repricings of mistaken multipliers then add to awarded, or take from it if this is negative."`
+}
+
+// Net returns what the members are left with.
+func (s Sums) Net() int64 { return s.Awarded + s.Repriced }
 
 // Preview is what a release would pay.
 type Preview struct {
-	ledger.Released
+	Sums
 	LeftOut ledger.LeftOut `json:"left_out"`
 	Seen    string         `json:"seen" help:"Give this with the same choice, within a day, to make the release."`
 	Largest []Payee        `json:"largest" help:"The 200 members that are awarded most."`
@@ -44,13 +57,13 @@ type Preview struct {
 
 func (p *Preview) keepLargest() {
 	slices.SortFunc(p.Largest, func(a, b Payee) int {
-		return cmp.Or(cmp.Compare(b.Awarded, a.Awarded), cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Member, b.Member))
+		return cmp.Or(cmp.Compare(b.Net(), a.Net()), cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Member, b.Member))
 	})
 	p.Largest = p.Largest[:min(len(p.Largest), payeesListedMax)]
 }
 
 // add takes a shard's items in order, so only the last payee can be incomplete.
-func (p *Preview) add(item *ledger.Releasable) {
+func (p *Preview) add(item *ledger.Releasable, repriced int64) {
 	if last := len(p.Largest) - 1; last < 0 || p.Largest[last].Member != item.Member {
 		if len(p.Largest) == 4*payeesListedMax {
 			p.keepLargest()
@@ -60,6 +73,7 @@ func (p *Preview) add(item *ledger.Releasable) {
 	payee := &p.Largest[len(p.Largest)-1]
 	payee.Torrents, payee.Bytes, payee.Awarded = payee.Torrents+1, payee.Bytes+item.Bytes, model.Add(payee.Awarded, item.Worth)
 	p.Add(ledger.Released{Bytes: item.Bytes, Awarded: item.Worth})
+	payee.Repriced, p.Repriced = payee.Repriced+repriced, p.Repriced+repriced
 }
 
 // shardPreview is one member shard's part of a preview.
@@ -90,6 +104,7 @@ func (c *Cluster) Preview(choice *Choice) (all Preview, _ error) {
 	digest := sha256.New()
 	for _, part := range parts {
 		all.Add(part.Released)
+		all.Repriced += part.Repriced
 		all.LeftOut.Add(part.LeftOut)
 		all.Largest = append(all.Largest, part.Largest...)
 		for _, page := range part.pages {
@@ -100,7 +115,7 @@ func (c *Cluster) Preview(choice *Choice) (all Preview, _ error) {
 	for i := range all.Largest {
 		all.Largest[i].Name = c.Directory.MemberName(all.Largest[i].Member)
 	}
-	shown := c.seenOf(&l, binary.BigEndian.Uint64(digest.Sum(nil)))
+	shown := c.seenOf(&l, binary.BigEndian.Uint64(digest.Sum(nil)), forecast{all.Repriced, all.Awarded})
 	all.Seen = shown.String()
 	return all, inEachShard(func(shard fsm.Group, part *shardPreview) error { return c.keep(shard, shown, part.pages) })
 }
@@ -112,17 +127,24 @@ func (w *swarms) preview(shard fsm.Group, l *ledger.Selection, p *shardPreview) 
 		if err != nil {
 			return err
 		}
+		var barred int64
+		page.Items, barred = w.withoutBarred(page.Items)
 		quoted, err := w.quote(shard, l, page.Items)
 		if err != nil {
 			return err
 		}
-		page.LeftOut.Add(ledger.LeftOut{FreeDownloads: max(0, bytesOf(page.Items)-bytesOf(quoted))})
+		page.LeftOut.Add(ledger.LeftOut{FreeDownloads: max(0, bytesOf(page.Items)-bytesOf(quoted)), StoppedCredit: barred})
 		p.LeftOut.Add(page.LeftOut)
 		if from = page.Next; len(quoted) == 0 {
 			continue
 		}
+		repriced, err := w.Forecast(shard, quoted)
+		if err != nil {
+			return err
+		}
 		for i := range quoted {
-			p.add(&quoted[i])
+			p.add(&quoted[i], repriced[quoted[i].Member])
+			delete(repriced, quoted[i].Member)
 		}
 		p.pages = append(p.pages, codec.Encode(&quoted))
 		if size += len(p.pages[len(p.pages)-1]); size > ledger.PreviewBytesMax {
@@ -131,6 +153,16 @@ func (w *swarms) preview(shard fsm.Group, l *ledger.Selection, p *shardPreview) 
 		}
 	}
 	return nil
+}
+
+// withoutBarred takes out the items of members that the site has disabled or erased, and returns their bytes.
+func (c *Cluster) withoutBarred(items ledger.Releasables) (_ ledger.Releasables, bytes int64) {
+	all := bytesOf(items)
+	items = slices.DeleteFunc(items, func(item ledger.Releasable) bool {
+		member, _ := c.Directory.Member(item.Member) // an unknown one is neither
+		return member.Disabled || member.Erased
+	})
+	return items, all - bytesOf(items)
 }
 
 // quote takes out of some items what rests on unproved free downloads.
@@ -174,7 +206,7 @@ type Order struct {
 
 // Receipt is what all attempts at one release have paid.
 type Receipt struct {
-	ledger.Released
+	Sums
 }
 
 // ActionPaid is the audit log's entry for the end of a release.
@@ -209,7 +241,11 @@ func (c *Cluster) Release(order *Order, act directory.Act) (receipt Receipt, _ e
 		receipt.Add(paid)
 	}
 	act.ID, act.Action = act.ID|3, ActionPaid
-	act.Detail = fmt.Sprintf(`{"members":%d,"bytes":%d,"awarded":%d}`, receipt.Members, receipt.Bytes, receipt.Awarded)
+	act.Detail = fmt.Sprintf(`{"members":%d,"bytes":%d,"awarded":%d`, receipt.Members, receipt.Bytes, receipt.Awarded)
+	if receipt.Repriced = shown.forecast.at(receipt.Awarded); receipt.Repriced != 0 {
+		act.Detail += fmt.Sprintf(`,"after_repricing":%d`, receipt.Net())
+	}
+	act.Detail += "}"
 	return receipt, directory.Note.Do(c.Caller, act, &codec.Empty{})
 }
 
@@ -230,7 +266,8 @@ func (w *swarms) pay(shard fsm.Group, l *ledger.Selection, order *ledger.Release
 			return step.Released, err
 		}
 		order.Page = step.Next
-		if order.CheckedPage, err = w.check(l, step.Shown); err == nil {
+		payable, _ := w.withoutBarred(step.Shown)
+		if order.CheckedPage, err = w.check(l, payable); err == nil {
 			_, err = ledger.PayRelease.Call(w.Caller, shard, order)
 		}
 		if err != nil {

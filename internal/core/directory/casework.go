@@ -10,7 +10,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// A case has no identity, since it is whichever members the evidence joins today. So notes and owners are kept by member.
+// A case has no identity, since it is whichever members the evidence joins today. So notes and owners are kept by member,
+// and a note on a case has a copy with each of its members.
 
 // The limits on notes. The last keeps the directory's snapshot small, and allows for some 50,000 usual ones.
 const (
@@ -69,24 +70,30 @@ func (w *casework) Code(c *codec.Coder) {
 	codec.Int(c, &w.noteBytes)
 }
 
-func (w *casework) removeNotes(member model.MemberID, fits func(*CaseNote) bool) (removed bool) {
-	var kept []CaseNote
-	for _, note := range w.notes[member] {
-		if fits(&note) {
-			w.noteBytes, removed = w.noteBytes-note.bytes(), true
-		} else {
-			kept = append(kept, note)
+func (w *casework) removeNotes(fits func(holder model.MemberID, note *CaseNote) bool) {
+	for holder, notes := range w.notes {
+		if !slices.ContainsFunc(notes, func(note CaseNote) bool { return fits(holder, &note) }) {
+			continue
+		}
+		var kept []CaseNote
+		for _, note := range notes {
+			if fits(holder, &note) {
+				w.noteBytes -= note.bytes()
+			} else {
+				kept = append(kept, note)
+			}
+		}
+		if w.notes[holder] = kept; len(kept) == 0 {
+			delete(w.notes, holder)
 		}
 	}
-	if delete(w.notes, member); len(kept) > 0 {
-		w.notes[member] = kept
-	}
-	return removed
 }
 
-// erase forgets a member's notes, which may say who it is.
+// erase forgets the notes on a member, which may say who it is, and its copies of others.
 func (w *casework) erase(member model.MemberID) {
-	w.removeNotes(member, func(*CaseNote) bool { return true })
+	if len(w.notes[member]) > 0 {
+		w.removeNotes(func(holder model.MemberID, note *CaseNote) bool { return holder == member || note.Member == member })
+	}
 }
 
 // ownerOf returns the owner that was last given any of a case's members.
@@ -101,32 +108,74 @@ func (w *casework) ownerOf(members []model.MemberID) (latest Owner) {
 
 // AddNote adds a note, and gives it its id and time. It may have several lines.
 var AddNote = action(191, func(d *Directory, at fsm.Stamp, note *CaseNote) error {
-	w := &d.casework
-	member, err := d.member(note.Member)
-	switch err = cmp.Or(err, CheckText("text", strings.NewReplacer("\n", " ", "\t", " ").Replace(note.Text), 1, NoteBytesMax)); {
-	case err != nil:
+	return d.addNote(at, SharedNote{CaseNote: *note, Members: []model.MemberID{note.Member}})
+}).since(model.Level(model.CaseNotes))
+
+// SharedNote is a note, with the members of its member's case.
+type SharedNote struct {
+	CaseNote
+	Members []model.MemberID
+	// OnCase makes each copy a note on its holder. Otherwise all stay notes on the one member, and end with its erasure.
+	OnCase bool
+}
+
+// Code implements codec.Value.
+func (n *SharedNote) Code(c *codec.Coder) {
+	n.CaseNote.Code(c)
+	codec.Slice(c, &n.Members)
+	codec.Bool(c, &n.OnCase)
+}
+
+// AddSharedNote gives each member a copy, under one id. It leaves out those that can take none.
+var AddSharedNote = action(195, func(d *Directory, at fsm.Stamp, note *SharedNote) error {
+	return d.addNote(at, *note)
+}).since(model.Level(model.SharedNotes))
+
+func (d *Directory) addNote(at fsm.Stamp, shared SharedNote) error {
+	w, note := &d.casework, shared.CaseNote
+	_, err := d.member(note.Member)
+	if err = cmp.Or(err, CheckText("text", strings.NewReplacer("\n", " ", "\t", " ").Replace(note.Text), 1, NoteBytesMax)); err != nil {
 		return err
-	case member.Erased:
-		return fsm.Refuse(fsm.Conflict, "member %d is erased, so no notes are kept on it", note.Member)
-	case len(w.notes[note.Member]) == NotesPerMemberMax:
-		return fsm.Refuse(fsm.Conflict, "member %d has %d notes already; remove some first", note.Member, NotesPerMemberMax)
-	case w.noteBytes+note.bytes() > allNotesBytesMax:
-		return fsm.Refuse(fsm.Conflict, "all notes together may take %d MiB; remove some first", allNotesBytesMax>>20)
 	}
-	if w.notes == nil {
+	members := slices.DeleteFunc(shared.Members, func(member model.MemberID) bool { return d.checkTakesNotes(member) != nil })
+	switch {
+	case len(members) == 0, !shared.OnCase && !slices.Contains(members, note.Member):
+		return d.checkTakesNotes(note.Member)
+	case w.noteBytes+len(members)*note.bytes() > allNotesBytesMax:
+		return fsm.Refuse(fsm.Conflict, "all notes together may take %d MiB; remove some first", allNotesBytesMax>>20)
+	case w.notes == nil:
 		w.notes = map[model.MemberID][]CaseNote{}
 	}
 	w.lastNote++
 	note.ID, note.AtMs = w.lastNote, at.AtMs
-	w.notes[note.Member], w.noteBytes = append(w.notes[note.Member], *note), w.noteBytes+note.bytes()
+	for _, holder := range members {
+		if shared.OnCase {
+			note.Member = holder
+		}
+		w.notes[holder], w.noteBytes = append(w.notes[holder], note), w.noteBytes+note.bytes()
+	}
 	return nil
-}).since(model.Level(model.CaseNotes))
+}
 
-// RemoveNote removes the note with a Member and an ID.
+func (d *Directory) checkTakesNotes(id model.MemberID) error {
+	member, err := d.member(id)
+	switch {
+	case err != nil:
+		return err
+	case member.Erased:
+		return fsm.Refuse(fsm.Conflict, "member %d is erased, so no notes are kept on it", id)
+	case len(d.casework.notes[id]) == NotesPerMemberMax:
+		return fsm.Refuse(fsm.Conflict, "member %d has %d notes already; remove some first", id, NotesPerMemberMax)
+	}
+	return nil
+}
+
+// RemoveNote removes the note with a Member and an ID, and its copies.
 var RemoveNote = action(192, func(d *Directory, _ fsm.Stamp, named *CaseNote) error {
-	if !d.casework.removeNotes(named.Member, func(note *CaseNote) bool { return note.ID == named.ID }) {
+	if !slices.ContainsFunc(d.casework.notes[named.Member], func(note CaseNote) bool { return note.ID == named.ID && note.Member == named.Member }) {
 		return fsm.Refuse(fsm.NotFound, "member %d has no note %d; it may have been removed already", named.Member, named.ID)
 	}
+	d.casework.removeNotes(func(_ model.MemberID, note *CaseNote) bool { return note.ID == named.ID })
 	return nil
 }).since(model.Level(model.CaseNotes))
 
@@ -176,6 +225,6 @@ func (d *Directory) NotesOn(members ...model.MemberID) (notes []CaseNote) {
 		notes = append(notes, d.casework.notes[member]...)
 	}
 	d.mu.RUnlock()
-	slices.SortFunc(notes, func(a, b CaseNote) int { return cmp.Compare(a.ID, b.ID) })
-	return notes
+	slices.SortStableFunc(notes, func(a, b CaseNote) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(notes, func(a, b CaseNote) bool { return a.ID == b.ID })
 }

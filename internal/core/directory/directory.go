@@ -103,7 +103,7 @@ var operations = fsm.NewTable[*Directory](
 	ReadEdits, ReadPrices, ReadLowestCharges, ReadPriceSpans, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
 	RenewPriceRevision, ReadRevisions, ReadMistakes,
 	DeferEvent, SettleEvent, NotePortSettings,
-	ChangeWording.op, AddNote.op, RemoveNote.op, AssignCase.op, NameByFile,
+	ChangeWording.op, AddNote.op, AddSharedNote.op, RemoveNote.op, AssignCase.op, NameByFile,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, ReadLog, ReadBriefLog, checkRows,
 )
 

@@ -14,7 +14,15 @@ type Outcome struct {
 	Credited  int64          `json:"credited"`
 	Held      int64          `json:"held"`
 	Forfeited int64          `json:"forfeited"`
+	// Compensated is the part of Forfeited that a pardon or a revocation has made up for.
+	Compensated int64 `json:"compensated"`
 }
+
+// Paid returns the bytes that were credited or made up for.
+func (o Outcome) Paid() int64 { return o.Credited + o.Compensated }
+
+// Lost returns the forfeited bytes that were not made up for.
+func (o Outcome) Lost() int64 { return o.Forfeited - o.Compensated }
 
 // ChangedOutcome is a member that ends up elsewhere under another policy.
 type ChangedOutcome struct {
@@ -75,7 +83,7 @@ func (s *StoredStep) policyAmong(policies []model.Policy) (model.Policy, error) 
 func (s *Step) forgetHolds() {
 	s.Price, s.Ages = nil, nil // no Outcome depends on the price, and the judge guesses the ages
 	if s.Cover != nil {        // of which only the pardons are the same under any policy
-		s.Cover = &ruling.Cover{Pardoned: s.Cover.Pardoned, Excused: s.Cover.Excused, Pooled: true, Denied: s.Cover.Denied}
+		s.Cover = &ruling.Cover{Pardoned: s.Cover.Pardoned, Excused: s.Cover.Excused, Pooled: true}
 	}
 }
 
@@ -91,7 +99,9 @@ func (t *PolicyTrial) Finish() (members int, _ []ChangedOutcome) {
 }
 
 func (t *PolicyTrial) endMember() {
-	outcome := func(r *judge.Record) Outcome { return Outcome{r.Standing, r.Credited, r.Held(), r.Forfeited} }
+	outcome := func(r *judge.Record) Outcome {
+		return Outcome{r.Standing, r.Credited, r.Held(), r.Forfeited, r.Forfeited - r.Lost()}
+	}
 	if changed := (ChangedOutcome{t.member, outcome(&t.is), outcome(&t.wouldBe)}); changed.Is != changed.WouldBe {
 		t.changed = append(t.changed, changed)
 	}

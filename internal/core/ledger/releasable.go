@@ -52,7 +52,7 @@ func hasTorrent(rising []model.InfoHash, hash model.InfoHash) bool {
 type LeftOut struct {
 	FreeDownloads int64 `json:"free_downloads" help:"Bytes that may rest on free downloads that nobody has proved."`
 	OtherReasons  int64 `json:"other_reasons" help:"Bytes that are held for a reason that was not chosen."`
-	StoppedCredit int64 `json:"stopped_credit" help:"Bytes of members that are banned, or whose credit is stopped."`
+	StoppedCredit int64 `json:"stopped_credit" help:"Bytes of members that are banned, disabled or erased, or whose credit is stopped."`
 	NoTorrent     int64 `json:"no_torrent" help:"Bytes from before feature level 4 whose torrent was not kept. A pardon pays them."`
 }
 

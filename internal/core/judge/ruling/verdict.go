@@ -55,6 +55,8 @@ type Verdict struct {
 	// AtBar is set when credit was stopped short of a conviction, and Advanced when the
 	// allowance paid for some of the claim.
 	AtBar, Advanced bool
+	// OnlyStaff is set, from feature level 7, when no download will release what is held.
+	OnlyStaff bool
 }
 
 // Version2 marks the verdicts of the second judge.
@@ -99,7 +101,7 @@ func (v *Verdict) Code(c *codec.Coder) {
 	}
 	if v.Version >= Version2 {
 		codec.Int(c, &v.ClaimScore)
-		codec.Flags(c, &v.AtBar, &v.Advanced)
+		codec.Flags(c, &v.AtBar, &v.Advanced, &v.OnlyStaff)
 	}
 }
 

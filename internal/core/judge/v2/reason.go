@@ -67,7 +67,9 @@ func Explain(v *ruling.Verdict) string {
 		return fmt.Sprintf("All %s is credited while the tracker only observes, although %s.", claimed, holdReason(v.Hold))
 	}
 	outlook := "it is released if later evidence backs it, and this is not an accusation"
-	if v.Suspect {
+	if v.OnlyStaff {
+		outlook = "only the site's staff can release it"
+	} else if v.Suspect {
 		outlook = "the account is being checked, and the bytes are released if later evidence backs them"
 	}
 	return fmt.Sprintf("Of the %s claimed, %s is held, because %s; %s.", claimed, model.FormatBytes(held), holdReason(v.Hold), outlook)
