@@ -171,7 +171,7 @@ func TestStaffSeeEachReasonAndWhoIsDisabledInChromium(t *testing.T) {
 }
 
 func TestAFloodIsPinnedOnNobodyElseAtItsAddressInChromium(t *testing.T) {
-	atEachWidth(t, func(c chromium, site *apitest.Site, visit func(name, text string, actions ...step)) {
+	atEachWidth(t, func(_ chromium, site *apitest.Site, visit func(name, text string, actions ...step)) {
 		from, unixSec := netip.MustParseAddr("192.0.2.9"), site.Engine.NowMs()/1000
 		for _, member := range append(make([]model.MemberID, 300), 2) {
 			site.Traffic.Add(unixSec, site.Traffic.Draw(unixSec, false), traffic.Request{From: from, Member: member})
