@@ -91,7 +91,7 @@ func (c call) checkPeerAddr(r *NodeAddress) error {
 	}
 	status, err := c.currentStatus()
 	for _, node := range status.Nodes {
-		if node.ID != r.ID && node.Addr == r.PeerAddr && node.Reachable {
+		if node.ID != r.ID && node.Addr == r.PeerAddr && node.Reachable && len(node.UndialledBy) == 0 {
 			return fsm.Refuse(fsm.Conflict, "peer_addr: node %d answers there", node.ID)
 		}
 	}

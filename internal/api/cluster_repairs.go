@@ -46,6 +46,7 @@ func (s *Service) RepairsFor(status *overview.Status) []Repair {
 		}
 		add(&urgent, s.outageOf(status, node))
 		add(&urgent, brokenLinks(node))
+		add(&urgent, closedAddress(node))
 		add(&urgent, expiredCertificates(node))
 		add(&urgent, lackOfMemory(node))
 		add(&urgent, lackOfSpace(node))
@@ -133,6 +134,19 @@ func brokenLinks(node *overview.NodeStatus) Repair {
 		return Repair{}
 	}
 	return Repair{Problem: fmt.Sprintf("runs, but its link with node %s is down. Check the network and firewalls between them.", strings.Join(others, " and node "))}
+}
+
+func closedAddress(node *overview.NodeStatus) Repair {
+	if len(node.UndialledBy) == 0 {
+		return Repair{}
+	}
+	others := strings.ReplaceAll(strings.Trim(fmt.Sprint(node.UndialledBy), "[]"), " ", " and node ")
+	problem := fmt.Sprintf("runs, but node %s cannot dial it at that address, so its replicas could not be rebuilt. ", others)
+	if node.OwnAddr != "" {
+		return Repair{problem + fmt.Sprintf("Its own configuration has %s. If that is right, correct the address.", node.OwnAddr),
+			fmt.Sprintf("lanternhold cluster add %d %s", node.ID, shellWord(node.OwnAddr))}
+	}
+	return Repair{Problem: problem + fmt.Sprintf("Open that port to the other nodes, or correct the address with lanternhold cluster add %d HOST:PORT.", node.ID)}
 }
 
 func expiredCertificates(node *overview.NodeStatus) Repair {

@@ -64,5 +64,14 @@ func (c call) local() bool {
 		return false
 	}
 	own, _ := c.request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	return from.Addr().IsLoopback() || own != nil && own.AddrPort().Addr().Unmap() == from.Addr().Unmap()
+	return from.Addr().IsLoopback() || own != nil && own.AddrPort().Addr().Unmap() == from.Addr().Unmap() || isOwnAddress(from.Addr())
+}
+
+// isOwnAddress allows for a machine with several, which dials any of them from its primary one.
+func isOwnAddress(address netip.Addr) bool {
+	networks, _ := net.InterfaceAddrs() // Without them only the address that was dialled counts.
+	return slices.ContainsFunc(networks, func(network net.Addr) bool {
+		own, err := netip.ParsePrefix(network.String())
+		return err == nil && own.Addr().Unmap() == address.WithZone("").Unmap()
+	})
 }

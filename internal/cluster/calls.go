@@ -97,6 +97,9 @@ func (n *Node) Status() (replica.Status, error) {
 		return node.ID != status.Self && e.mesh.Revoked(uint64(node.ID))
 	})
 	for i, node := range status.Nodes {
+		if own := e.ownAddressOf(node.ID); len(node.UndialledBy) > 0 && own != node.Addr {
+			status.Nodes[i].OwnAddr = own
+		}
 		if refusal, refused := e.mesh.Refused(uint64(node.ID)); refused {
 			status.Nodes[i].Refused = &replica.Refused{
 				Addr: refusal.Host, Outdated: refusal.Outdated, Foreign: refusal.Foreign,

@@ -97,6 +97,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 		return nil, err
 	}
 	e.diskFull.Store(store.InMemory)
+	e.mesh.KeepProbing(e.probesAddresses)
 	e.tasks.Go(e.loop)
 	e.tasks.Go(e.awaitUpgrade)
 	e.tasks.Go(e.settleEpoch)
@@ -155,6 +156,7 @@ func (e *engine) publish() {
 	running := e.ctx.Err() == nil
 	e.ready.Store(running && e.knowsEpoch() && e.host.Ready())
 	e.inService.Store(running && e.knowsEpoch() && e.host.InService())
+	e.host.SetUndialled(e.undialled())
 	busyPercent := e.host.BusyPercent()
 	e.busyPercent.Store(int32(busyPercent))
 	yield.SetBusy(running && busyPercent >= yield.BusyPercent)

@@ -27,6 +27,7 @@ type claims struct {
 	// displaced is the boot of the last process that lost its link to another.
 	displaced  uint64
 	unlinkedAt time.Time
+	probing    *probing
 
 	refusal                    Refusal
 	refusedBoot                uint64

@@ -25,6 +25,7 @@ type purpose uint8
 const (
 	purposeMessages purpose = iota + 1
 	purposeStream
+	purposeProbe
 )
 
 // hello is what each side says first. The cluster and the node's number are

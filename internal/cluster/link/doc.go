@@ -6,6 +6,7 @@
 //
 // Both ends of a connection have the same feature level, and a node has a link to at most
 // one of the processes that claim to be another. See admission.go, and introduction.go for a node without a roster.
+// In probe.go nodes check that each can dial the others.
 //
 // # Limits
 //

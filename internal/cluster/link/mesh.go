@@ -205,7 +205,7 @@ func (m *Mesh) Accept(raw net.Conn) {
 			m.config.Logger.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
 		case c.purpose == purposeMessages:
 			m.adopt(c)
-		case m.displaced(c):
+		case c.purpose == purposeProbe || m.displaced(c):
 			c.close()
 		default:
 			stream := m.newStream(c)

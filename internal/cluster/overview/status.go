@@ -54,7 +54,7 @@ type Status struct {
 	Ready      bool `json:"ready"`
 	ShardsDown int  `json:"torrent_shards_down" help:"How many torrent shards cannot acknowledge this node's announces."`
 	// FullyReplicated is true if every group has a leader and the replicas that
-	// the roster plans for it, all current and caught up, and no link is down.
+	// the roster plans for it, all current and caught up, no link is down, and every node answers at its address.
 	FullyReplicated bool          `json:"fully_replicated"`
 	Nodes           []NodeStatus  `json:"nodes"`
 	Groups          []GroupStatus `json:"shards"`
@@ -90,6 +90,8 @@ type NodeStatus struct {
 	SlowDisk            bool            `json:"slow_disk"`
 	DiskStalled         bool            `json:"disk_stalled" help:"Whether a write has been under way for over 4 s."`
 	LinksDown           []roster.NodeID `json:"links_down,omitempty" help:"The nodes with which it has no link, although the answering node reaches both."`
+	UndialledBy         []roster.NodeID `json:"undialled_by,omitempty" help:"The nodes that have a link with it, and do not reach it at its peer_addr."`
+	OwnAddr             string          `json:"own_peer_addr,omitempty" help:"Its address by its own configuration, if it is undialled and that differs."`
 	ExpiredCertificates []string        `json:"expired_certificates,omitempty" help:"The ports, announce or api, on which it serves an expired certificate."`
 	// DiskFull is true while it stores nothing, and only passes requests on.
 	DiskFull bool `json:"disk_full"`

@@ -71,6 +71,7 @@ type Host struct {
 	nodeHeartbeats nodeHeartbeats
 	health         *health.Monitor
 	deaths         *deaths.Watch
+	undialled      Undialled
 	hung           hungDisk
 	readiness      readiness
 	survey         survey

@@ -55,7 +55,8 @@ type nodeInfo struct {
 	// The rest is empty below feature level 7.
 	Silences deaths.Silences
 	// Waived has the suspensions that its replicas have waived, and that have not ended.
-	Waived map[fsm.Group]position
+	Waived    map[fsm.Group]position
+	Undialled Undialled
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard.
@@ -115,9 +116,10 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 		codec.Int(c, &n.Effort.BusyPercent)
 		codec.Int(c, &n.Effort.WriteTime)
 	}
-	if codec.Tail(c, len(n.Silences)+len(n.Waived) > 0) {
+	if codec.Tail(c, len(n.Silences)+len(n.Waived)+len(n.Undialled) > 0) {
 		codec.Map(c, (*map[roster.NodeID]time.Duration)(&n.Silences), codec.Uint[roster.NodeID], codec.Int[time.Duration])
 		codec.Map(c, &n.Waived, codec.Uint[fsm.Group], func(c *codec.Coder, p *position) { p.Code(c) })
+		codec.Map(c, (*map[roster.NodeID]bool)(&n.Undialled), codec.Uint[roster.NodeID], codec.Bool)
 	}
 }
 
@@ -135,7 +137,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		info.UpgradeHold = h.config.UpgradeHold
 	}
 	if h.config.Level.Follows(model.NodesTellOfAbsences) {
-		info.Silences, info.Waived = h.deaths.Tell(h.plan), h.waivers()
+		info.Silences, info.Waived, info.Undialled = h.deaths.Tell(h.plan), h.waivers(), h.undialled
 	}
 	info.OutOfService = !h.InService()
 	for _, g := range h.groups {

@@ -42,7 +42,11 @@ func (h *Host) Status() Status {
 	}
 	for _, node := range h.knownNodes() {
 		next := h.nodeStatus(node, status.Groups)
-		status.Nodes, status.FullyReplicated = append(status.Nodes, next), status.FullyReplicated && len(next.LinksDown) == 0
+		dialled := true
+		if next.Reachable {
+			next.UndialledBy, dialled = h.dialsOf(node.ID)
+		}
+		status.Nodes, status.FullyReplicated = append(status.Nodes, next), status.FullyReplicated && len(next.LinksDown) == 0 && dialled
 	}
 	h.markHolders(status.Nodes)
 	return status
