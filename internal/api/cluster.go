@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // NodeRef names a node.
@@ -42,12 +44,18 @@ var (
 		}, ofRoster)
 	DrainNode = operation("cluster.drain", "POST /v1/cluster/nodes/{id}/drain", ScopeAdmin, "Move a node's replicas to the other nodes.",
 		func(c call, r *NodeRef) (NodeList, error) {
+			if c.canGoBackToOneNode(r.ID) {
+				return c.changeRoster(roster.DrainAdded, roster.Drain, roster.Node{ID: r.ID})
+			}
 			return c.changeRoster(roster.DrainOnce, roster.Drain, roster.Node{ID: r.ID})
 		}, ofRoster)
 	RemoveNode = operation("cluster.remove", "DELETE /v1/cluster/nodes/{id}", ScopeAdmin, "Forget a drained or dead node, once it holds no replicas.",
 		func(c call, r *NodeRef) (NodeList, error) {
 			if err := c.checkRemovable(r.ID); err != nil && !c.repeated() {
 				return NodeList{}, err
+			}
+			if c.canGoBackToOneNode(r.ID) {
+				return c.changeRoster(roster.RemoveAdded, roster.Remove, roster.Node{ID: r.ID})
 			}
 			return c.changeRoster(roster.RemoveOnce, roster.Remove, roster.Node{ID: r.ID})
 		}, ofRoster)
@@ -59,6 +67,16 @@ func (s *Service) currentStatus() (overview.Status, error) {
 	behind := s.Cluster.Barrier(fsm.Roster)
 	status, err := s.Cluster.Status()
 	return status, cmp.Or(err, behind)
+}
+
+// canGoBackToOneNode reports whether the cluster is still growing from one node, and that is another than the given one.
+func (s *Service) canGoBackToOneNode(id roster.NodeID) bool {
+	status, err := s.currentStatus()
+	needs := func(group overview.GroupStatus) bool {
+		voters, others := votersOf(&group, func(r overview.MemberStatus) bool { return r.Node != id })
+		return voters >= roster.VotersMin || others == 0
+	}
+	return err == nil && new(s.Directory.Policy()).Follows(model.GrowthCanBeUndone) && !slices.ContainsFunc(status.Groups, needs)
 }
 
 // checkRemovable refuses a node that has replicas or might have, and this one.

@@ -24,6 +24,10 @@ func (s *Service) RepairsFor(status *overview.Status) []Repair {
 		return []Repair{{Problem: fmt.Sprintf("Node %d is drained, and no other node answers it, as after its removal. "+
 			"If another node's status no longer lists it, stop it for good.", status.Self)}}
 	}
+	if isEmptyAndAlone(status) {
+		return []Repair{{Problem: fmt.Sprintf("Node %d has no data, and knows of no other node to copy it from. Put its disk back, or restore a backup (docs/backups.md). "+
+			"If the cluster has other nodes, start them. If it is new, stop this node, empty its data directory and run lanternhold found.", status.Self)}}
+	}
 	var urgent, others []Repair
 	if lost := lostShards(status); len(lost) > 0 {
 		urgent = append(urgent, Repair{Problem: fmt.Sprintf("%d shards, %s among them, have lost most of their copies, and what is left may lack "+
@@ -54,6 +58,12 @@ func (s *Service) RepairsFor(status *overview.Status) []Repair {
 		add(&others, s.upgradeOf(status, node))
 	}
 	return append(urgent, others...)
+}
+
+// isEmptyAndAlone reports whether a cluster of one node has lost its disk. A node whose disk is full or still loading has a roster, or soon will.
+func isEmptyAndAlone(status *overview.Status) bool {
+	return status.Replicas == 0 && len(status.Nodes) == 1 && !status.Nodes[0].DiskFull &&
+		!slices.ContainsFunc(status.Groups, func(g overview.GroupStatus) bool { return !g.Unheard() })
 }
 
 // hasLeft reports whether the answering node is drained and alone. The others may drop it before it learns of its removal.

@@ -33,13 +33,17 @@ func leaderless(standings ...overview.Trust) overview.Status {
 func TestOnlyALostMajorityIsToldToRestore(t *testing.T) {
 	oneAway := leaderless(overview.Current, overview.Missing, overview.Missing)
 	oneAway.Nodes[2].Reachable = false
+	onlyOne := leaderless(overview.Missing)
+	onlyOne.Groups[0].Replicas = nil
 	for name, c := range map[string]struct {
 		status overview.Status
 		want   bool
 	}{
-		"two wiped":           {leaderless(overview.Current, overview.Missing, overview.Empty), true},
-		"one wiped":           {leaderless(overview.Current, overview.Recovering, overview.Missing), false},
-		"one wiped, one away": {oneAway, false},
+		"two wiped":             {leaderless(overview.Current, overview.Missing, overview.Empty), true},
+		"one wiped":             {leaderless(overview.Current, overview.Recovering, overview.Missing), false},
+		"one wiped, one away":   {oneAway, false},
+		"the only one wiped":    {onlyOne, true},
+		"the only one in doubt": {leaderless(overview.Recovering), false},
 	} {
 		repairs := new(Service).RepairsFor(&c.status)
 		if got := len(repairs) > 0 && strings.Contains(repairs[0].Problem, "restore a backup"); got != c.want {

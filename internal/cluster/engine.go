@@ -84,7 +84,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	err := e.startGroups()
 	if err == nil {
 		net.Meet(new(roster.Plan))
-		e.host, err = replica.NewHost(e.hostConfig(net.later), replica.Env{
+		e.host, err = replica.NewHost(e.hostConfig(net), replica.Env{
 			Log: startLogWriter(e), Snapshots: net.snapshots, Network: net, RestartMarker: store, Executor: executor{e},
 			NewStateMachine: e.newStateMachine, Logger: e.logger, OnSplit: func(layout fsm.Layout) { n.layout.Store(&layout) },
 		}, store.Boot, e.now())
@@ -118,17 +118,20 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	return e, nil
 }
 
-func (e *engine) hostConfig(later laterPeers) replica.Config {
+func (e *engine) hostConfig(net *network) replica.Config {
 	c := &e.node.config
 	config := replica.Config{
 		Self: e.node.self.ID, Layout: e.node.Layout(), SnapshotAfterBytes: c.SnapshotAfterBytes, CompareEvery: c.CompareEvery,
 		Level: e.mesh.Level(), Version: c.Version, Store: e.store.ID, InMemory: e.store.InMemory,
 		UpgradeHold: e.upgradeHold(false), Uptime: c.uptime() - time.Since(e.started),
 	}
-	for _, peer := range slices.Concat(c.Peers, later) {
+	for _, peer := range slices.Concat(c.Peers, net.later) {
 		if peer.ID != config.Self {
 			config.Peers = append(config.Peers, peer.ID)
 		}
+	}
+	for _, id := range net.removed {
+		config.Removed = append(config.Removed, idOf(link.Peer{Node: id}))
 	}
 	_, _ = rand.Read(config.Seed[:]) // never fails
 	return config

@@ -175,3 +175,74 @@ func TestALoneNodeDoesNotWaitForOneThatHasNeverRun(t *testing.T) {
 		r.count(1, 1)
 	})
 }
+
+func TestAClusterGrowsBesideAFolderThatWasNeverUsed(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t).foundAlone()
+		for i := 1; i < 3; i++ {
+			r.configs[i].Peers = append(slices.Clone(r.configs[i].Peers), roster.Node{ID: 9, Addr: "127.0.0.1:9"})
+			r.start(i)
+			r.admit(i)
+		}
+		r.awaitWhole()
+	})
+}
+
+// besideASecondNode returns a cluster of two, whose second node has copied everything and then died.
+func besideASecondNode(t *testing.T) *rig {
+	r := newRig(t).foundAlone()
+	r.configs[1].Peers = r.configs[1].Peers[:2]
+	r.start(1)
+	r.admit(1)
+	r.await("a second node in service", r.node(1).Ready)
+	time.Sleep(5 * time.Second)
+	if r.statusOn(0).FullyReplicated {
+		t.Error("two nodes are called fully replicated")
+	}
+	r.kill(1)
+	return r
+}
+
+func TestASecondNodeGetsNoVoteAndCanBeRetired(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		r := besideASecondNode(t)
+		r.count(1, 3)
+		if _, err := roster.DrainAdded.Call(r.node(0), fsm.Roster, &roster.Change{Ticket: fsm.Ticket(0).Next(time.Now().UnixMilli()), Request: roster.Node{ID: 1}}); err == nil {
+			t.Error("the only voter is drained")
+		}
+		_, err := roster.DrainAdded.Call(r.node(0), fsm.Roster, &roster.Change{Ticket: fsm.Ticket(0).Next(time.Now().UnixMilli()), Request: roster.Node{ID: 2}})
+		must(t, err)
+		r.await("the drain", func() bool { return r.viewOf(0, 1).Replicas == 0 })
+		_, err = roster.RemoveAdded.Call(r.node(0), fsm.Roster, &roster.Change{Ticket: fsm.Ticket(0).Next(time.Now().UnixMilli()), Request: roster.Node{ID: 2}})
+		must(t, err)
+		r.await("a whole cluster of one", func() bool { return r.statusOn(0).FullyReplicated })
+		r.reboot(0)
+		r.start(0)
+		r.count(1, 4)
+	})
+}
+
+// The second node might know of a third.
+func TestALoneVoterThatRebootsWithoutItsSecondNodeAsksForAVouch(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		r := besideASecondNode(t)
+		r.reboot(0)
+		r.start(0)
+		r.await("a request for a vouch", func() bool { return r.viewOf(0, 0).NeedsVouch })
+		must(t, r.node(0).Vouch())
+		r.count(1, 1)
+	})
+}
+
+func TestAnEmptyNodeListsTheNodesThatItCouldCopyFrom(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		r, _ := grownFromOne(t)
+		for i := range 3 {
+			r.kill(i)
+		}
+		must(t, os.RemoveAll(r.configs[0].DataDir))
+		if r.start(0); len(r.statusOn(0).Nodes) != 3 {
+			t.Errorf("its status has %+v", r.statusOn(0).Nodes)
+		}
+	})
+}

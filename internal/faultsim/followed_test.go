@@ -147,3 +147,52 @@ func TestFollowedSeeds(t *testing.T) {
 		return runShape(random, drawShape(random, levelSwitch{}), options, follow, follow)
 	}, max(1, *seedCount/4), slices.Concat(onlyWithMoves, onlyWithSplits, neverSimulated))
 }
+
+func TestOldDisksStayBehindTheirBackupThroughRestartsWithoutItsFollower(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(s *task, current []*disk){
+		"until one current disk is back": func(s *task, current []*disk) {
+			s.nodes[0].restoreCopy(current[0], true)
+			s.nodes[0].start()
+		},
+		"until a vouch": func(s *task, _ []*disk) {
+			for _, n := range s.nodes {
+				vouch(s, n)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := scriptedWorld(3, 0)
+			w.options.Promise = slices.Index(promises, refusal) + 1 // The vouch gives the last writes up.
+			err := w.direct(func(s *task) {
+				s.require("the cluster has started", s.whole)
+				s.startLoad()
+				f := s.startFollower(s.nodes[0])
+				var copies, current []*disk
+				for _, n := range s.nodes {
+					copies = append(copies, n.disk.synced())
+				}
+				s.sleep(8 * time.Second)
+				for i, n := range s.nodes {
+					n.cutPower()
+					current = append(current, n.disk)
+					n.restoreCopy(copies[i], true)
+				}
+				for _, n := range s.nodes {
+					n.start()
+				}
+				s.sleep(5 * time.Second)
+				f.down = true
+				s.rebootAll()
+				s.sleep(15 * time.Second)
+				stream := s.offer(time.Second, s.nodes...)
+				s.expect(stream.refused == len(stream.latencies) && s.nodes[1].status().BehindBackup, "the old disks go on")
+				end(s, current)
+				s.expectService(15 * time.Second)
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

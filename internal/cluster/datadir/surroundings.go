@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -50,6 +51,7 @@ type surroundings struct {
 	// home is the last place that the other nodes know the store to have run at.
 	home     Place
 	followed bool
+	backedUp map[fsm.Group]uint64
 }
 
 func (s *surroundings) Code(c *codec.Coder) {
@@ -58,6 +60,9 @@ func (s *surroundings) Code(c *codec.Coder) {
 	codec.String(c, &s.home.Path)
 	codec.Uint(c, &s.home.Inode)
 	codec.Bool(c, &s.followed)
+	if codec.Tail(c, len(s.backedUp) > 0) {
+		codec.Map(c, &s.backedUp, codec.Uint[fsm.Group], codec.Uint[uint64])
+	}
 }
 
 // readSurroundings takes a store whose file is missing or damaged to be at home.
@@ -68,7 +73,7 @@ func (s *Store) readSurroundings() {
 		s.surroundings = surroundings{}
 		return
 	}
-	s.Boot.Surroundings = replica.Surroundings{Followed: s.surroundings.followed, Moved: s.place.mayBeCopyOf(s.surroundings.home)}
+	s.Boot.Surroundings = replica.Surroundings{Followed: s.surroundings.followed, Moved: s.place.mayBeCopyOf(s.surroundings.home), BackedUp: s.surroundings.backedUp}
 }
 
 // SetSurroundings implements replica.RestartMarker.
@@ -80,11 +85,11 @@ func (s *Store) saveSurroundings() error {
 	if unsaved == nil {
 		return nil
 	}
-	next := surroundings{home: s.place, followed: unsaved.Followed}
+	next := surroundings{home: s.place, followed: unsaved.Followed, backedUp: unsaved.BackedUp}
 	if unsaved.Moved {
 		next.home = s.surroundings.home
 	}
-	if next == s.surroundings {
+	if bytes.Equal(codec.Encode(&next), codec.Encode(&s.surroundings)) {
 		return nil
 	}
 	s.surroundings = next

@@ -9,6 +9,9 @@ import (
 
 // A newcomer is a node without a roster. It cannot know who has been removed, so it takes no peer's word
 // for that peer itself. It links with one only after another has introduced it.
+//
+// A cluster of one node has nobody to do that, and the newcomer's configuration may name nodes that were never admitted. So the
+// first node's own word counts, once it has had a current roster for longer than a removed one can, and no other has denied it.
 
 // currentFor is how long a roster counts as current after it last was. It outlasts an election.
 const currentFor = 15 * time.Second
@@ -18,6 +21,9 @@ type reference struct {
 	// current is set if the sender has the roster's latest version, as no removed node can.
 	current bool
 	removed []uint64
+	// currentFor is how long its greetings have said so, from currentSince on. Neither is sent.
+	currentSince time.Time
+	currentFor   time.Duration
 }
 
 func (r *reference) Code(c *codec.Coder) {
@@ -55,6 +61,10 @@ func (m *Mesh) noteReference(from uint64, given reference) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.references != nil && from != m.config.Identity.Node() {
+		if given.currentSince = time.Now(); given.current && m.references[from].current {
+			given.currentSince = m.references[from].currentSince
+			given.currentFor = time.Since(given.currentSince)
+		}
 		m.references[from] = given
 	}
 }
@@ -77,5 +87,6 @@ func (m *Mesh) introduced(node uint64) bool {
 		}
 		accounted, denied = append(append(accounted, from), given.removed...), denied || denies
 	}
-	return !denied && !slices.ContainsFunc(m.config.Referees, func(id uint64) bool { return !slices.Contains(accounted, id) })
+	awaited := slices.ContainsFunc(m.config.Referees, func(id uint64) bool { return !slices.Contains(accounted, id) })
+	return !denied && (!awaited || node == slices.Min(m.config.Referees) && m.references[node].currentFor > currentFor)
 }

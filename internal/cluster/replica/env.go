@@ -141,8 +141,10 @@ type Boot struct {
 type Config struct {
 	Self   roster.NodeID
 	Layout fsm.Layout
-	// Peers are the nodes to greet until a copy of the roster names them all.
+	// Peers are the nodes to greet until a copy of the roster names them all. A lone voter waits for their answers.
 	Peers []roster.NodeID
+	// Removed are the nodes that the Network refuses. A roster that is in doubt may be from before their removal.
+	Removed []roster.NodeID
 	// Uptime is the machine's monotonic clock when Time.Elapsed was zero.
 	Uptime time.Duration
 	// Seed must be drawn afresh at every start, since new replica ids come from it.

@@ -171,6 +171,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 			h.recallShelved(g, saved)
 		}
 	}
+	h.recallBackedUp()
 	h.redoSplits()
 	h.publishCleared()
 	return h, nil

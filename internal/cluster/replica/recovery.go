@@ -143,7 +143,7 @@ func (r *replica) heardEnough() bool {
 func (r *replica) silentPeers() (nodes []roster.NodeID) {
 	h := r.host
 	for _, node := range slices.Concat(h.config.Peers, nodesOf(r.group.members.all())) {
-		if node != h.config.Self && !h.wasRemoved(node) && r.recovery.answers[node] == nil {
+		if node != h.config.Self && !slices.Contains(h.config.Removed, node) && r.recovery.answers[node] == nil {
 			nodes = append(nodes, node)
 		}
 	}
@@ -233,7 +233,9 @@ func (h *Host) knownToBeACopy() error {
 	if h.forked {
 		return errLedAlone
 	}
-	if behind := h.groupsBehindBackup(); len(behind) > 0 {
+	// A finding from before this run yields, so that the operator can go on without a backup that is lost.
+	behind := slices.DeleteFunc(h.groupsBehindBackup(), func(name fsm.Group) bool { return !h.groupByName[name].replica.recovery.heardBackup })
+	if len(behind) > 0 {
 		return fsm.Refuse(fsm.Conflict, "the continuous backup has acknowledged writes to %v that this disk lacks, so it is an older copy; restore the backup", behind[0])
 	}
 	if h.surroundings.Moved {

@@ -52,13 +52,16 @@ func (h *Host) Status() Status {
 	return status
 }
 
-// knownNodes returns the roster's nodes, this one, and those that a lone voter here waits for. Without a roster it goes by the voters that other nodes report.
+// knownNodes returns the roster's nodes, this one, and those that a lone voter here waits for. Without a roster it goes by the voters that other nodes report, or else by its configuration.
 func (h *Host) knownNodes() []roster.Node {
 	nodes, ids := slices.Clone(h.plan.Nodes), []roster.NodeID{h.config.Self}
 	for i := 0; len(nodes) == 0 && i < len(h.groups); i++ {
 		for _, member := range h.groups[i].members.all() {
 			ids = append(ids, member.Node())
 		}
+	}
+	if len(nodes) == 0 && len(ids) == 1 {
+		ids = append(ids, h.config.Peers...)
 	}
 	for _, g := range h.groups {
 		if r := g.replica; r != nil && r.trust() == Recovering && g.members.lone() {
@@ -164,6 +167,11 @@ func (h *Host) needsVouch(g *group, member MemberStatus) bool {
 	waits := member.Trust == Recovering && g.route.leader == 0 || member.Trust == BelowFloor && h.leaderless(g)
 	if !member.Voter || !waits && (member.Trust != Recovering || !h.stalled(g)) {
 		return false
+	}
+	if r := g.replica; g.members.lone() && r != nil && r.state.ID == g.members.Voters[0] {
+		// If it waits for a node that its disk does not know, that disk may well be old.
+		silent, known := r.silentPeers(), nodesOf(g.members.all())
+		return h.leaderless(g) && len(silent) > 0 && !slices.ContainsFunc(silent, func(node roster.NodeID) bool { return !slices.Contains(known, node) })
 	}
 	answers := func(id ID) bool {
 		node := id.Node()

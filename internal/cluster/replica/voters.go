@@ -30,6 +30,9 @@ type voterChoice struct {
 // planned number of voters goes before a swap, which would cost a rebuild's wait.
 func (c *voterChoice) next(kept ID) (_ voterChange, found bool) {
 	lacking := min(c.plan.Voters(), len(c.plan.Nodes)) - len(c.voters)
+	if len(c.planned) < roster.VotersMin && len(c.voters) < roster.VotersMin {
+		lacking = 1 - len(c.voters) // Two voters would stop with either node, so a second one only follows until there is a third.
+	}
 	sizes := [][2]int{{1, 1}}
 	if lacking != 0 {
 		sizes = [][2]int{{max(lacking, 0), max(-lacking, 0)}, {1, 1}}

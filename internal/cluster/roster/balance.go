@@ -106,9 +106,13 @@ func (b *balancer) firstFit(candidates, voters []NodeID, slot int) NodeID {
 // settleVoters gives every group the right number of voters, in the right zones. A node that is dead, draining
 // or in too full a zone keeps its place when no other can take it, since it has the data.
 func (b *balancer) settleVoters() {
-	load := b.load(VotersMax)
+	load, staying := b.load(VotersMax), b.plan.staying()
+	// Only DrainAdded leaves so few, and no other node is to take the place of one that it drains.
+	left := func(id NodeID) bool {
+		return slices.Contains(b.plan.Removed, id) || len(staying) < VotersMin && !slices.Contains(staying, id)
+	}
 	for _, group := range b.groups {
-		voters := slices.DeleteFunc(b.plan.Placement[group], func(id NodeID) bool { return slices.Contains(b.plan.Removed, id) })
+		voters := slices.DeleteFunc(b.plan.Placement[group], left)
 		drop := func() {
 			slot := b.leastNeeded(voters, load)
 			load[voters[slot]] -= unit

@@ -15,6 +15,10 @@ var (
 	DrainOnce  = fsm.Command(181, once(1, (*Plan).drain))
 	RemoveOnce = fsm.Command(182, once(2, (*Plan).remove))
 
+	// From feature level 7 on these take a node back out of a cluster whose groups have never had VotersMin voters, which the sender must check.
+	DrainAdded  = fsm.Command(186, once(1, (*Plan).drainAdded))
+	RemoveAdded = fsm.Command(187, once(2, (*Plan).removeAdded))
+
 	// ReadEndings says which of them were made or refused.
 	ReadEndings = fsm.Query(180, func(m *StateMachine, tickets *fsm.Tickets) (fsm.Endings, error) {
 		return m.fence.Endings(*tickets), nil

@@ -24,7 +24,7 @@ var (
 	SetDead = fsm.Command(4, change((*Plan).setDead))
 
 	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, NameRestore, AddOnce, DrainOnce, RemoveOnce, ReadEndings, SetReplicas, SetDistances, setMarks,
-		WantShards, PlaceChild)
+		WantShards, PlaceChild, DrainAdded, RemoveAdded)
 )
 
 // StateMachine is the roster's state machine.
@@ -110,19 +110,26 @@ func (p *Plan) add(node Node) error {
 	return nil
 }
 
-func (p *Plan) drain(node Node) error {
-	i, err := p.findSpare(node.ID)
+func (p *Plan) drain(node Node) error { return p.drainFound(p.findSpare(node.ID)) }
+
+func (p *Plan) drainAdded(node Node) error { return p.drainFound(p.findAdded(node.ID)) }
+
+func (p *Plan) drainFound(i int, err error) error {
 	if err == nil {
 		p.Nodes[i].Draining = true
 	}
 	return err
 }
 
-func (p *Plan) remove(node Node) error {
+func (p *Plan) remove(node Node) error { return p.removeFound(node, p.findSpare) }
+
+func (p *Plan) removeAdded(node Node) error { return p.removeFound(node, p.findAdded) }
+
+func (p *Plan) removeFound(node Node, find func(NodeID) (int, error)) error {
 	if slices.Contains(p.Removed, node.ID) {
 		return nil
 	}
-	i, err := p.findSpare(node.ID)
+	i, err := find(node.ID)
 	if err != nil {
 		return err
 	}
@@ -140,6 +147,14 @@ func (p *Plan) setDead(node Node) error {
 		p.Nodes[i].Dead = node.Dead
 	}
 	return nil
+}
+
+// findAdded is findSpare for a cluster that began with one node, and can go back to that.
+func (p *Plan) findAdded(id NodeID) (int, error) {
+	if i, known := p.find(id); known && i > 0 && !p.Nodes[0].Draining {
+		return i, nil
+	}
+	return p.findSpare(id)
 }
 
 // findSpare finds a node that the cluster can do without.
