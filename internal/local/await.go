@@ -42,15 +42,27 @@ func (c *Cluster) AwaitReplicated(ctx context.Context) error {
 	}
 }
 
-// checkReplicated also notes the zones, which may have changed since the cluster was created.
+// checkReplicated also notes the zones and corrects the addresses, which may have changed since the cluster was created.
 func (c *Cluster) checkReplicated(ctx context.Context, node Node) error {
 	var status struct {
-		FullyReplicated bool          `json:"fully_replicated"`
-		Nodes           []roster.Node `json:"nodes"`
-		Level           model.Level   `json:"feature_level"`
+		FullyReplicated bool `json:"fully_replicated"`
+		Nodes           []struct {
+			roster.Node
+			OwnAddr string `json:"own_peer_addr"`
+		} `json:"nodes"`
+		Level model.Level `json:"feature_level"`
 	}
 	if err := get(ctx, node.APIURL, "/v1/cluster", c.Token, &status); err != nil {
 		return err
+	}
+	for _, listed := range status.Nodes {
+		// Its port was changed in its configuration. Admitting it there would end a drain.
+		if listed.OwnAddr != "" && !listed.Draining {
+			path := fmt.Sprintf("/v1/cluster/nodes/%d", listed.ID)
+			if err := call(ctx, http.MethodPut, node.APIURL, path, c.Token, map[string]string{"peer_addr": listed.OwnAddr}, nil); err != nil {
+				return err
+			}
+		}
 	}
 	if !status.FullyReplicated || len(status.Nodes) < len(c.Nodes) {
 		return fmt.Errorf("%s: the cluster is not yet fully replicated", node.APIURL)
@@ -77,6 +89,10 @@ func runningPID(ctx context.Context, pidFile, apiURL string) int {
 
 // get asks one node once.
 func get(ctx context.Context, apiURL, path, token string, reply any) error {
+	return call(ctx, http.MethodGet, apiURL, path, token, nil, reply)
+}
+
+func call(ctx context.Context, method, apiURL, path, token string, request, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	node, err := client.New([]string{apiURL}, token)
@@ -85,7 +101,7 @@ func get(ctx context.Context, apiURL, path, token string, reply any) error {
 	}
 	defer node.Close()
 	node.RetryTimeout = 0
-	return node.JSON(ctx, http.MethodGet, path, nil, reply)
+	return node.JSON(ctx, method, path, request, reply)
 }
 
 func lastLine(path string) string {
