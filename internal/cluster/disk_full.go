@@ -12,9 +12,9 @@ import (
 )
 
 // A node whose disk is full goes on serving, since the others can commit its announces. It
-// needs only a current copy of the directory. At first it keeps the one that it has, which
-// follows its leader without acknowledging anything. Raft cannot repair such a copy, so if
-// that falls behind, or the node starts on a full disk, it runs on a store in memory.
+// needs only current copies of the directory and the roster. At first it keeps those that it has, which
+// follow their leaders without acknowledging anything. Raft cannot repair such a copy, so if
+// one falls behind, or the node starts on a full disk, it runs on a store in memory.
 
 // All three are chosen.
 const (
@@ -38,7 +38,7 @@ func (e *engine) writeFailed(err error) {
 		e.logger.Error("the disk is full, so this node stores nothing and only passes requests on, until there is space", "error", err)
 		e.inbox.enqueue(e.host.DiskFull)
 		go e.awaitSpace()
-		go e.watchDirectory(err)
+		go e.watchCopies(err)
 	}
 }
 
@@ -55,11 +55,15 @@ func (e *engine) awaitSpace() {
 	}
 }
 
-// watchDirectory ends the engine with the disk's error once its copy of the directory no longer follows.
-func (e *engine) watchDirectory(cause error) {
+// watchCopies ends the engine with the disk's error once its copy of the directory or of the roster no longer follows.
+// The node serves while the roster has no leader, and a store in memory could then get no roster at all.
+func (e *engine) watchCopies(cause error) {
 	for sleep.For(e.ctx, time.Second) {
 		if _, err := e.call(fsm.Directory, replica.Barrier, nil); err != nil {
 			e.stop(fmt.Errorf("the copy of the directory is behind: %w", cause))
+		}
+		if _, err := e.call(fsm.Roster, replica.Barrier, nil); err != nil && !errors.Is(err, fsm.ErrNoLeader) {
+			e.stop(fmt.Errorf("the copy of the roster is behind: %w", cause))
 		}
 	}
 }
