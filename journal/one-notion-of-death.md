@@ -7,7 +7,7 @@ A split and a replacement each left a gap too, and a waiver was for good.
 
 ## The rule
 
-The roster's mark decides. A leader suspends a voter whose node is marked dead or removed, and which it cannot reach. Package `deaths` decides on the mark, and `suspensions` on a group's steps. Neither knows the Host.
+The roster's mark decides. A leader suspends a voter whose node is marked dead or removed, and which it has not heard for 2 s. Package `deaths` decides on the mark, and `suspensions` on a group's steps. Neither knows the Host.
 
 | question | option | result |
 | --- | --- | --- |
@@ -20,6 +20,9 @@ The roster's mark decides. A leader suspends a voter whose node is marked dead o
 | | **It answers from memory, as a full disk does** | Chosen. To Raft a hung disk is a late delivery, and the second round of answers covers that. |
 
 The first plan for the hung disk was to suspend it, as the report advised.
+
+**Wrong guess.** It first sufficed that the leader could not reach the node. But a full disk is marked at once, and its node links anew whenever it tries that disk. It was suspended in that moment, and a snapshot to it was dropped, for which Raft then waited for good.
+A test with real disks failed in 4 of 24 runs. The simulator had not shown it in 1,200 seeds. A dropped snapshot now also counts as failed.
 
 ## A split
 

@@ -161,3 +161,20 @@ func TestARemovedNodeCountsAsDead(t *testing.T) {
 		s.network.streamCutPercent = 0
 	})
 }
+
+// It counts as dead at once, but answers questions. Suspended, it would stay so until it had room.
+func TestANodeThatRestartsOnAFullDiskIsNotSuspended(t *testing.T) {
+	playDeaths(t, 3, 0, func(s *task) {
+		full := s.nodes[2]
+		full.diskFull = true
+		for range 2 {
+			full.kill()
+			s.sleep(500 * time.Millisecond)
+			full.start()
+			s.sleep(3 * time.Second)
+		}
+		s.expect(s.nodes[0].statusOf(full).Dead && s.total("voters_suspended") == 0, "%d voters are suspended", s.total("voters_suspended"))
+		full.kill()
+		full.diskFull = false
+	})
+}

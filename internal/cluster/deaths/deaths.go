@@ -124,8 +124,9 @@ func alikeInZone(plan *roster.Plan, node roster.Node, passes func(roster.NodeID)
 	return ids
 }
 
-// Marked reports whether the roster has a node for dead, or has removed it.
-func Marked(plan *roster.Plan, id roster.NodeID) bool {
+// Silenced reports whether the roster has a node for dead or has removed it, and it is not heard. One that
+// is dead for its full disk links anew whenever it tries that disk, which is no silence.
+func (w *Watch) Silenced(plan *roster.Plan, id roster.NodeID) bool {
 	node, _ := plan.Node(id)
-	return node.Dead || slices.Contains(plan.Removed, id)
+	return (node.Dead || slices.Contains(plan.Removed, id)) && w.signsOf(id).Silent >= linkTime
 }

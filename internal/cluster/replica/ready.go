@@ -145,7 +145,13 @@ func (r *replica) save(record Record) {
 }
 
 func (r *replica) send(m *raftpb.Message) {
-	if r.retired || r.node == nil || r.shuns(ID(m.GetTo())) && !passesTo(m.GetType()) {
+	if r.retired || r.node == nil {
+		return
+	}
+	if r.shuns(ID(m.GetTo())) && !passesTo(m.GetType()) {
+		if m.GetType() == raftpb.MsgSnap {
+			r.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure) // or Raft would wait for it for good
+		}
 		return
 	}
 	if m.GetType() == raftpb.MsgSnap {

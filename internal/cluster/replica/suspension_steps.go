@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/deaths"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -18,7 +17,7 @@ func (h *Host) sight(g *group) func(ID) sighting {
 		node := id.Node()
 		seen := sighting{
 			runs: h.reportOf(node, g).ID == id, hidden: h.hidesReplica(node, g),
-			dead:   !h.reachable(node) && deaths.Marked(h.plan, node),
+			dead:   h.deaths.Silenced(h.plan, node),
 			waived: h.nodeHeartbeatOf(node).info.Waived[g.name],
 		}
 		// A heartbeat that names a replica as a member is from after that began its life.
