@@ -26,19 +26,23 @@ import urllib.parse
 import urllib.request
 from typing import Any
 
-# These tables lie beside the site's, so that one transaction covers both.
+# These tables lie beside the site's, so that one transaction covers both. In MySQL all of them must be InnoDB.
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS lanternhold_cursor (id INTEGER PRIMARY KEY, position TEXT NOT NULL);
 INSERT OR IGNORE INTO lanternhold_cursor VALUES (1, '');
 CREATE TABLE IF NOT EXISTS lanternhold_registered (id INTEGER PRIMARY KEY, passkey TEXT NOT NULL, enabled INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS lanternhold_refused (id INTEGER PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS lanternhold_due (id INTEGER PRIMARY KEY, uploaded INTEGER NOT NULL, downloaded INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS lanternhold_unconfirmed (id INTEGER PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS lanternhold_loaded (id INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS lanternhold_credit (
     id INTEGER PRIMARY KEY, awarded INTEGER NOT NULL, charged INTEGER NOT NULL,
     upload_corrected INTEGER NOT NULL, download_corrected INTEGER NOT NULL,
     held INTEGER NOT NULL, standing TEXT NOT NULL, banned INTEGER NOT NULL);
 """
 
-# A round registers no more, so that credit does not wait for a first load.
-MEMBERS_A_ROUND = 500
+# A round registers no more, in one request, so that credit does not wait for a first load.
+MEMBERS_A_ROUND = 10_000
 # One member's absurd counter must not overflow a column, and so hold up everyone's credit.
 LARGEST = 2**63 - 1
 
@@ -57,12 +61,13 @@ class Tracker:
     def __init__(self, urls: list[str], token: str) -> None:
         self.nodes = itertools.cycle(urls)
         self.node = next(self.nodes)
-        self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self.headers = {"Authorization": f"Bearer {token}"}
 
     def call(self, method: str, path: str, body: object = None) -> Any:
         """Tries each node in turn until one answers. All attempts share a key, so a write takes effect once."""
-        headers = self.headers | {"Idempotency-Key": secrets.token_hex(16)}
-        data = None if body is None else json.dumps(body).encode()
+        lines = body if isinstance(body, list) else [body]  # an import has one row on each line
+        headers = self.headers | {"Idempotency-Key": secrets.token_hex(16), "Content-Type": "application/x-ndjson" if lines is body else "application/json"}
+        data = None if body is None else "".join(json.dumps(line) + "\n" for line in lines).encode()
         while True:
             try:
                 with urllib.request.urlopen(urllib.request.Request(self.node + path, data, headers, method=method), timeout=15) as reply:
@@ -84,16 +89,21 @@ class Tracker:
         self.headers["Lanternhold-Writer"] = str(writer)
 
 
-def change_member(tracker: Tracker, member: int, change: dict[str, object]) -> bool:
-    """Logs a change that is wrong in itself, so that one bad row holds up no other."""
+def send_members(tracker: Tracker, rows: list[tuple[int, str, int]]) -> list[int]:
+    """Returns those that are refused. An import with a bad line changes nothing, so it is halved until that row holds up no other."""
     try:
-        tracker.call("PATCH", f"/v1/members/{member}", change)
+        tracker.call("POST", "/v1/import", [{"type": "member", "id": member, "passkey": passkey, "disabled": not enabled} for member, passkey, enabled in rows])
     except Refused as refusal:
-        if refusal.status not in (400, 404):
+        if refusal.status != 400:
             raise
+        if len(rows) > 1:
+            return send_members(tracker, rows[: len(rows) // 2]) + send_members(tracker, rows[len(rows) // 2 :])
+        member = rows[0][0]
         print(f"member {member} is not registered: {refusal}", file=sys.stderr)
-        return False
-    return True
+        if member > 0:  # its last passkey must not go on working, and may be another member's by now
+            tracker.call("PATCH", f"/v1/members/{member}", {"passkey": secrets.token_hex(16), "disabled": True})
+        return [member]
+    return []
 
 
 def register_members(db: sqlite3.Connection, tracker: Tracker) -> bool:
@@ -107,17 +117,45 @@ def register_members(db: sqlite3.Connection, tracker: Tracker) -> bool:
            LIMIT ?""",
         (MEMBERS_A_ROUND,),
     ).fetchall()
-    for member, passkey, enabled in changed:
-        # After a crash in between, nobody knows what the tracker has. This row differs from any of the site's.
-        db.execute("REPLACE INTO lanternhold_registered VALUES (?, ?, 2)", (member, passkey))
-        if not change_member(tracker, member, {"passkey": passkey, "disabled": not enabled}):
-            change_member(tracker, member, {"disabled": True})  # its last passkey must not go on working
-        db.execute("REPLACE INTO lanternhold_registered VALUES (?, ?, ?)", (member, passkey, enabled))
-    return len(changed) == MEMBERS_A_ROUND
+    if not changed:
+        return False
+    with db:
+        db.execute("BEGIN IMMEDIATE")
+        # After a crash in between, nobody knows what the tracker has. These rows differ from any of the site's.
+        db.executemany("REPLACE INTO lanternhold_registered VALUES (?, ?, 2)", [row[:2] for row in changed])
+    refused = send_members(tracker, changed)
+    with db:
+        db.execute("BEGIN IMMEDIATE")
+        db.executemany("REPLACE INTO lanternhold_registered VALUES (?, ?, ?)", changed)
+        before = {member for (member,) in db.execute("SELECT id FROM lanternhold_refused")}
+        db.executemany("DELETE FROM lanternhold_refused WHERE id = ?", [row[:1] for row in changed])
+        db.executemany("INSERT INTO lanternhold_refused VALUES (?)", [(member,) for member in refused])
+        # Any other change may have freed the passkey that a refused member needs, as when two have swapped theirs.
+        if any(row[0] not in before or row[0] not in refused for row in changed):
+            db.execute(
+                """UPDATE lanternhold_registered SET enabled = 2
+                   WHERE id IN (SELECT id FROM lanternhold_refused) AND passkey IN (SELECT passkey FROM users WHERE LENGTH(passkey) = 32)"""
+            )
+    return True
+
+
+def require_known(db: sqlite3.Connection, totals: dict[str, Any]) -> None:
+    """Stops if the database has forgotten a member, since it would give that id and its totals to a newcomer."""
+    member = totals["member"]
+    (known,) = db.execute(
+        """SELECT NOT EXISTS (SELECT 1 FROM lanternhold_loaded) OR EXISTS (SELECT 1 FROM lanternhold_registered WHERE id = :id)
+           OR EXISTS (SELECT 1 FROM lanternhold_credit WHERE id = :id)""",
+        {"id": member},
+    ).fetchone()
+    if not known and (totals["claimed"] or totals["downloaded"]):
+        sys.exit(
+            f"the tracker has totals of member {member}, whom this database has never registered, as after the load of an old dump. "
+            f"See that no other person has or gets that id, and run: INSERT INTO lanternhold_registered VALUES ({member}, '{secrets.token_hex(16)}', 2)"
+        )
 
 
 def apply_member(db: sqlite3.Connection, totals: dict[str, Any]) -> None:
-    """Adds what the site does not have yet. It never overwrites a total, since the site changes those too."""
+    """Notes what the site does not have yet."""
     member = totals["member"]
     had = db.execute("SELECT awarded, charged, upload_corrected, download_corrected FROM lanternhold_credit WHERE id = ?", (member,)).fetchone()
     had_awarded, had_charged, had_up, had_down = had or (0, 0, 0, 0)
@@ -126,14 +164,23 @@ def apply_member(db: sqlite3.Connection, totals: dict[str, Any]) -> None:
     # Staff's corrections go both ways.
     up = totals.get("upload_added", 0) - totals.get("upload_removed", 0)
     down = totals.get("download_added", 0) - totals.get("download_removed", 0)
-    for uploaded, downloaded in db.execute("SELECT uploaded, downloaded FROM users WHERE id = ?", (member,)).fetchall():
-        uploaded += awarded - had_awarded + up - had_up
-        downloaded += charged - had_charged + down - had_down
-        db.execute("UPDATE users SET uploaded = ?, downloaded = ? WHERE id = ?", (min(uploaded, LARGEST), min(downloaded, LARGEST), member))
+    due_up, due_down = db.execute("SELECT uploaded, downloaded FROM lanternhold_due WHERE id = ?", (member,)).fetchone() or (0, 0)
+    due_up += awarded - had_awarded + up - had_up
+    due_down += charged - had_charged + down - had_down
+    db.execute("REPLACE INTO lanternhold_due VALUES (?, ?, ?)", (member, min(due_up, LARGEST), min(due_down, LARGEST)))
+    db.execute("DELETE FROM lanternhold_unconfirmed WHERE id = ?", (member,))
     db.execute(
         "REPLACE INTO lanternhold_credit VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
         (member, awarded, charged, up, down, totals["held"], totals["standing"], totals["banned"]),
     )
+
+
+def pay(db: sqlite3.Connection) -> None:
+    """Adds to the site's totals, and never overwrites them, since the site changes them too. A member whose row is away is paid when it is back."""
+    rows = db.execute("SELECT id, u.uploaded, u.downloaded, d.uploaded, d.downloaded FROM lanternhold_due d JOIN users u USING (id)").fetchall()
+    for member, uploaded, downloaded, up, down in rows:
+        db.execute("UPDATE users SET uploaded = ?, downloaded = ? WHERE id = ?", (min(uploaded + up, LARGEST), min(downloaded + down, LARGEST), member))
+        db.execute("DELETE FROM lanternhold_due WHERE id = ?", (member,))
 
 
 def apply_feed(db: sqlite3.Connection, tracker: Tracker) -> bool:
@@ -145,10 +192,16 @@ def apply_feed(db: sqlite3.Connection, tracker: Tracker) -> bool:
         db.execute("BEGIN IMMEDIATE")
         if db.execute("SELECT position FROM lanternhold_cursor").fetchone() != (after,):
             return True  # another copy of this program has applied the page
-        for totals in page["members"]:
-            apply_member(db, totals)
         if page["restored"]:  # the backup may lack members and passkeys, so all are sent again
             db.execute("UPDATE lanternhold_registered SET enabled = 2")
+            db.execute("INSERT OR IGNORE INTO lanternhold_unconfirmed SELECT id FROM lanternhold_credit")
+        for totals in page["members"]:
+            require_known(db, totals)
+            apply_member(db, totals)
+        if not page["more"] and not page.get("delayed"):  # a restored feed names only the members that have totals in the backup
+            for (member,) in db.execute("SELECT id FROM lanternhold_unconfirmed").fetchall():
+                apply_member(db, {"member": member, "awarded": 0, "charged": 0, "held": 0, "standing": "good", "banned": False})
+        pay(db)
         db.execute("UPDATE lanternhold_cursor SET position = ?", (page["next"],))
     if page["restored"]:
         tracker.become_writer()
@@ -162,10 +215,13 @@ def main() -> None:
     db = sqlite3.connect(sys.argv[1], timeout=60, isolation_level=None)
     db.executescript(SCHEMA)
     tracker.become_writer()
+    while apply_feed(db, tracker):  # before any newcomer is sent, for require_known
+        pass
     while True:
         more_credit = apply_feed(db, tracker)
         more_members = register_members(db, tracker)
         if not more_credit and not more_members:
+            db.execute("INSERT OR IGNORE INTO lanternhold_loaded VALUES (1)")
             time.sleep(1)
 
 

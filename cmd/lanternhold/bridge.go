@@ -28,7 +28,7 @@ type bridgeCommand struct {
 
 type approveCommand struct {
 	databaseFlag
-	Kind   string `arg:"" optional:"" help:"What to approve, as the bridge's log gives it: members, torrents, tokens, freeleeches, features or restore."`
+	Kind   string `arg:"" optional:"" help:"What to approve, as the bridge's log gives it: members, torrents, tokens, freeleeches, features, deletions, restore or ids."`
 	Number int64  `arg:"" optional:"" help:"The number that the log gives with it."`
 }
 

@@ -31,6 +31,7 @@ func (c *leaveCommand) Run(ctx context.Context) error {
 	case progress.Phase == bridge.Staying && !c.Yes:
 		fmt.Println("Leaving closes the cluster for good, and pays all upload that still waits for its verdict.")
 		printHeld(progress)
+		printRefusal(progress)
 		return errors.New("nothing has changed; to leave, add --yes")
 	case progress.Phase <= bridge.Closing:
 		if err := c.stopHolding(ctx); err != nil {
@@ -49,6 +50,9 @@ func (c *leaveCommand) stopHolding(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
+	if rules, err := api.GetRules.Call(ctx, cluster, new(api.None)); err == nil && !rules.Follows(model.ClosingKeepsPeers) && !rules.Loading {
+		return fmt.Errorf("leaving needs feature level %d, which the cluster has once every node is upgraded; nothing has changed", model.ClosingKeepsPeers)
+	}
 	if _, err := api.ChangePolicy.Call(ctx, cluster, &api.PolicyChange{Enforcement: new(model.EnforceObserve)}); err != nil {
 		return fmt.Errorf("setting the enforcement to observe, which takes the operator's token or an admin's: %w", err)
 	}
@@ -60,6 +64,9 @@ func followDeparture(ctx context.Context, departure bridge.Departure) error {
 	err := departure.Await(ctx, func(now bridge.Progress) {
 		if now.Phase == bridge.Closing && last.Phase != now.Phase {
 			fmt.Println("The bridge is closing the cluster, and members are told to try again. If this lasts over a minute, read its log.")
+		}
+		if now.Phase == bridge.Closing && last.PeersRefusal == "" {
+			printRefusal(now)
 		}
 		if now.Phase >= bridge.HandedBack && last.Phase < bridge.HandedBack {
 			fmt.Println("The peers are handed back. Now start the old tracker, and point members' announces and the site's calls at it.")
@@ -91,5 +98,12 @@ func printHeld(p bridge.Progress) {
 	if p.Holders > 0 {
 		fmt.Printf("Earlier verdicts have left %s held, from %d members. That stays unpaid unless staff release it before the site leaves.\n",
 			model.FormatBytes(p.HeldBytes), p.Holders)
+	}
+}
+
+func printRefusal(p bridge.Progress) {
+	if p.PeersRefusal != "" {
+		fmt.Printf("The peers are not handed back while the database refuses some of their rows: %s\n"+
+			"Mend that. If you cannot, delete those rows from lanternhold_refused and the site's own rows of those peers, or their last bytes count twice.\n", p.PeersRefusal)
 	}
 }

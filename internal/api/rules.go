@@ -20,6 +20,8 @@ type Rules struct {
 	MultiplierRule     string `json:"multipliers" help:"product, best or replace."`
 	AnnounceIntervalMs int64  `json:"announce_interval_ms" help:"What clients are told. When it falls, interval_ms follows once they have all heard it."`
 	WitnessBudgetPPM   int64  `json:"witness_budget_ppm" help:"What storage audits may take, in millionths of what members download."`
+	// Lineage is absent from a cluster that had members below feature level 7.
+	Lineage directory.Lineage `json:"lineage,omitempty" help:"A number that only the clusters that are restored from this one's backups share with it."`
 }
 
 // GetRules reads the rules.
@@ -34,7 +36,7 @@ const (
 )
 
 func (s *Service) rules() Rules {
-	rules := Rules{Policy: s.Directory.Policy(), Settings: s.Directory.Settings(), MultiplierRule: MultipliersProduct}
+	rules := Rules{Policy: s.Directory.Policy(), Settings: s.Directory.Settings(), MultiplierRule: MultipliersProduct, Lineage: s.Directory.Lineage()}
 	rules.AnnounceIntervalMs, rules.WitnessBudgetPPM = rules.Policy.AnnounceIntervalMs(), rules.WitnessBudget()
 	rules.Allowance = rules.Policy.Allowance()
 	if rules.BestMultiplier {

@@ -64,6 +64,7 @@ func (p *pass) apply(ctx context.Context, plan *Plan) error {
 	}
 	var refusals error
 	for _, step := range []step{
+		inTurns(p, plan.surrender, requestsAtOnce, p.surrenderPasskeys),
 		importInTurns(p, plan.Members, Member.line, p.sendMembers),
 		importInTurns(p, plan.Torrents, Torrent.line, p.sendTorrents),
 		inTurns(p, plan.Tokens, tokensMax, p.sendTokens),

@@ -70,7 +70,7 @@ func (a Approvals) Approve(ctx context.Context, kind string, number int64) error
 		if r.Kind != kind {
 			continue
 		}
-		if r.Number != number && (kind == restoreKind || kind == deletionsKind || !coveredBy(r.Number, number)) {
+		if r.Number != number && (kind == restoreKind || kind == deletionsKind || kind == idsKind || !coveredBy(r.Number, number)) {
 			return fmt.Errorf("what waits now is different: %s. To approve that, run: %s", r.What, r.Command())
 		}
 		_, err := a.DB.ExecContext(ctx, "UPDATE lanternhold_approvals SET approved = ? WHERE kind = ?", number, kind)

@@ -58,7 +58,8 @@ type Bridge struct {
 	// aheadMs is how far this machine's clock is ahead of the earlier holder's.
 	aheadMs atomic.Int64
 	// serving is closed once the site has moved in.
-	serving chan struct{}
+	serving  chan struct{}
+	starting sync.Once
 	// lease is nil on a standby.
 	lease atomic.Pointer[lease]
 	// turn keeps the writing of notes out of the reconciler's turns.
@@ -187,7 +188,15 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 	if err := b.repeatMultipliers(ctx, &rules); err != nil {
 		return err
 	}
+	dueMs, err := b.dueSnatches(ctx)
+	if err != nil {
+		return err
+	}
+	b.reconcile.raisesSnatches = dueMs != 0 && !rules.MovingIn
 	plan, err := b.reconcile.run(ctx, true)
+	if err == nil && b.reconcile.raisesSnatches {
+		err = b.noteSnatchesRaised(ctx, dueMs)
+	}
 	if err == nil && !rules.MovingIn {
 		b.showWarnings(ctx, slices.Concat(b.noteUncalled(plan.newPasskeys+plan.newTorrents), b.refusalsSinceTheMove(ctx)))
 	}
@@ -208,7 +217,7 @@ func passing(err error) bool {
 var (
 	passingErrors = []error{
 		client.ErrUnavailable, mysql.ErrInvalidConn, driver.ErrBadConn, context.Canceled, context.DeadlineExceeded, sql.ErrTxDone,
-		errDeposed, errCutOff, errNoProgress, errSuperseded,
+		errDeposed, errCutOff, errNoProgress, errSuperseded, errDiscontinued,
 	}
 	passingNumbers = []uint16{errTooManyConnections, errShuttingDown, errLockWaitTimeout, errDeadlock, errInterrupted, errConnectionKilled, errIdleTooLong}
 )

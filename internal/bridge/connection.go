@@ -37,7 +37,7 @@ var sessionSettings = []string{
 		strictMode, silenceMax/time.Second, lockWaitMax/time.Second),
 	"SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ",
 	// Each of these is unknown to some servers. The first would fail a page whose rows the site has written since it began.
-	"SET innodb_snapshot_isolation = OFF", "SET max_statement_time = 0", "SET max_execution_time = 0",
+	"SET innodb_snapshot_isolation = OFF", "SET max_statement_time = 0", "SET max_execution_time = 0", "SET information_schema_stats_expiry = 0",
 }
 
 // InSiteZone returns an expression for what the site's own connection shows at a time of the bridge's.

@@ -115,9 +115,21 @@ type payment struct {
 	correctionDue        bool
 }
 
-// pay adds to the site's totals, and never overwrites them, since the site changes them too.
-func (b *Bridge) pay(tx *Tx, delayMs int64) {
-	var payments []payment
+// writeCredit writes the payments that are due, and a page's transfers.
+func (b *Bridge) writeCredit(tx *Tx, delayMs int64, page []Transfer) {
+	payments, transfers := b.duePayments(tx, delayMs), b.transferBatch(tx, page)
+	rows := transfers.touched(func(t *Transfer) touched { return touched{member: t.Member, torrent: t.SiteID} })
+	for i := range payments {
+		if p := &payments[i]; p.uploaded > 0 || p.downloaded > 0 || p.correctionDue {
+			rows = append(rows, touched{member: p.id})
+		}
+	}
+	b.lockRows(tx, true, rows)
+	b.pay(tx, payments)
+	writeRows(b, tx, transfers)
+}
+
+func (b *Bridge) duePayments(tx *Tx, delayMs int64) (payments []payment) {
 	var absent []uint64
 	table, key := b.site.Totals()
 	tx.each(fmt.Sprintf(`SELECT t.id, awarded, charged, ledger_awarded, ledger_charged, pending, deferred, deferred_until, COALESCE(d.later, '[]'),
@@ -144,6 +156,11 @@ func (b *Bridge) pay(tx *Tx, delayMs int64) {
 			return err
 		})
 	settleAt(tx, absent, "NULL") // see findUnpaid
+	return payments
+}
+
+// pay adds to the site's totals, and never overwrites them, since the site changes them too.
+func (b *Bridge) pay(tx *Tx, payments []payment) {
 	writeWhatFits(tx, payments, b.writePayments, func(refused []payment, cause error) {
 		ids := make([]uint64, len(refused))
 		for i := range refused {

@@ -13,6 +13,7 @@
 //   - The exporter (export.go) writes peers and credit to the site's tables. Each page is
 //     written in one transaction with its cursor, so it takes effect exactly once, whatever is killed.
 //
+// Each term begins with a check that the cluster and the database are those that the tables continue (continuity.go).
 // Before the move a bridge may only watch (watch.go), and in the end it lets the site leave (leave.go).
 //
 // A removal that is too small to need approval waits five seconds for a second look, and is left if one of its rows

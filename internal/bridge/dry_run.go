@@ -10,7 +10,7 @@ import (
 
 // DryRun says what the first pass would change, and fails if the move would. It changes nothing in the cluster or the database.
 func (b *Bridge) DryRun(ctx context.Context) (report string, _ error) {
-	review, err := b.site.Review(ctx)
+	review, err := b.review(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -19,10 +19,26 @@ func (b *Bridge) DryRun(ctx context.Context) (report string, _ error) {
 		return "", err
 	}
 	report = plan.String() + b.describeUnreadable(plan.Files)
-	for _, warning := range review.Warnings {
+	ofPeers, err := b.reviewPeers(ctx)
+	for _, warning := range append(review.Warnings, ofPeers...) {
 		report += "WARNING: " + warning + "\n"
 	}
-	return report, errors.Join(review.refusal(), b.checkSettled(ctx))
+	return report, errors.Join(err, review.refusal(), b.checkSettled(ctx), b.checkContinuity(ctx))
+}
+
+// checkContinuity returns the refusal that resume would give.
+func (b *Bridge) checkContinuity(ctx context.Context) error {
+	if err := b.checkCluster(ctx); err != nil {
+		return err
+	}
+	if _, movedIn, _ := b.state(ctx); !movedIn { // checkSettled has any error
+		return nil
+	}
+	found, err := b.findReusedIDs(ctx)
+	if err != nil || found.harmless() {
+		return err
+	}
+	return b.refuseReusedIDs(&found)
 }
 
 func (b *Bridge) describeUnreadable(torrents []Torrent) string {

@@ -59,18 +59,28 @@ func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 	began := time.Now()
 	var feed feedPage
 	var rules Rules
+	var missed missedTotals
+	var behind bool
 	err := b.exportPage(ctx, "feed", &feed.Next, func(after string) (err error) {
 		if rules, err = b.Rules(ctx); err == nil {
 			err = b.Get(ctx, "/v1/feed"+afterCursor(after), &feed)
 		}
+		if isOtherCluster(err) {
+			err = b.endTerm()
+		}
 		if err == nil {
 			err = b.capSnatches(ctx, &feed)
+		}
+		if err == nil && !feed.More && !feed.Delayed {
+			missed, err = b.readMissed(ctx)
 		}
 		return err
 	}, func(tx *Tx) {
 		if feed.Restored {
 			noteRestore(tx)
+			b.putOffSnatches(tx, &rules)
 		}
+		tx.setMark(lineage, rules.Lineage)
 		noteMultipliers(tx, &rules, began.UnixMilli())
 		noteTotals(tx, feed.Members)
 		noteSeeding(tx, feed.Members)
@@ -80,13 +90,13 @@ func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 		if !feed.More && !feed.Delayed {
 			resetUnconfirmed(tx)
 		}
-		b.pay(tx, verdictDelayMs(&rules))
-		b.writeTransfers(tx, attribute(tx, unrepeated(tx, b.site, feed.Transfers)))
+		behind = followGap(tx, &feed, &missed)
+		b.writeCredit(tx, verdictDelayMs(&rules), attribute(tx, unrepeated(tx, b.site, feed.Transfers)))
 	})
 	if refusal, refused := errors.AsType[*unreconciledError](err); refused {
 		return false, b.refuseRestore(ctx, refusal)
 	}
-	if b.feedDelayed.Store(err != nil || feed.Delayed); err == nil && !feed.More {
+	if b.feedDelayed.Store(err != nil || feed.Delayed); err == nil && !feed.More && !behind {
 		b.feedReadAt.Store(&began)
 	}
 	if feed.Restored {
@@ -94,9 +104,9 @@ func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 		b.ReconcileSoon()
 	}
 	if feed.Gap {
-		b.Log.Warn("the bridge was away for over a week, so some figures by torrent are lost; members' totals are not")
+		b.Log.Warn("the bridge was away for over a week, so it reads the members' totals by torrent again")
 	}
-	return feed.More && (!feed.Delayed || len(feed.Members)+len(feed.Transfers) > 0), err
+	return behind && !feed.Delayed || feed.More && (!feed.Delayed || len(feed.Members)+len(feed.Transfers) > 0), err
 }
 
 // watched makes a request of the exporter's, and notes since when the cluster has answered none.
@@ -122,6 +132,7 @@ func (b *Bridge) exportPage(ctx context.Context, column string, next *string, fe
 	}
 	return b.transact(ctx, func(tx *Tx) {
 		tx.awaitTables(b.site.Written())
+		b.requireTransactions(tx)
 		var stored string
 		tx.each(query+" FOR UPDATE", func(rows *sql.Rows) error { return rows.Scan(&stored) })
 		if !tx.Failed() && stored == after {

@@ -95,7 +95,9 @@ var errZeroMoved = errors.New("its totals by torrent do not begin where the site
 func (g *given) take(t *Transfer, advance rise, loggedSnatches int64) (err error) {
 	totals := t.PairTotals.rise()
 	before := totals.minus(t.rise())
-	if !g.known || g.sinceMs != t.PairTotals.SinceMs {
+	if !g.known && t.afterGap {
+		before = rise{}
+	} else if !g.known || g.sinceMs != t.PairTotals.SinceMs {
 		g.credited = t.PairTotals.Credited - t.Credited
 	}
 	t.Credited = max(0, t.PairTotals.Credited-g.credited)

@@ -75,9 +75,11 @@ func (b *Bridge) copyTorrent(ctx context.Context, t Torrent) error {
 	if err == nil {
 		tracked.Status = cmp.Or(tracked.Status, Approved)
 	}
-	outranked := tracked.SiteID != t.SiteID && tracked.Status == Approved && !tracked.Deleted
-	if ignoreUnknown(err) != nil || outranked || !tracked.needsLine(&t) {
+	if ignoreUnknown(err) != nil || !tracked.needsLine(&t) {
 		return ignoreUnknown(err)
+	}
+	if outranked, err := b.isOutranked(ctx, &t, &tracked); outranked || err != nil {
+		return err
 	}
 	row := fieldsOf(t.TorrentRules)
 	maps.Copy(row, fieldsOf(presence{Deleted: false}))
@@ -88,6 +90,15 @@ func (b *Bridge) copyTorrent(ctx context.Context, t Torrent) error {
 		}
 		return err
 	})
+}
+
+// isOutranked reports whether the tracker serves another row with the same info hash. That may have been deleted without a hint.
+func (b *Bridge) isOutranked(ctx context.Context, t *Torrent, tracked *trackedTorrent) (bool, error) {
+	if tracked.SiteID == t.SiteID || tracked.SiteID == 0 || tracked.Status != Approved || tracked.Deleted {
+		return false, nil
+	}
+	rows, err := b.site.Torrents(ctx, tracked.SiteID)
+	return len(rows) > 0 && rows[0].InfoHash == t.InfoHash, err
 }
 
 // FollowNewest copies the newest torrents and the sitewide multipliers whenever they change, until ctx ends.

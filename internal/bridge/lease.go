@@ -7,6 +7,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +43,8 @@ var (
 type lease struct {
 	term int64
 	end  context.CancelCauseFunc
+	// issuedID is the mark of that name as this term has last committed it.
+	issuedID atomic.Int64
 }
 
 // leaseLock returns the lock's name. A bridge of release 2b0a0042 holds the same one while it moves a site in.
@@ -60,7 +63,7 @@ func (b *Bridge) contend(ctx context.Context) error {
 			err = b.standBy(ctx)
 		}
 		standingBy = !locked
-		if errors.Is(err, errLeft) {
+		if _, halts := errors.AsType[haltError](err); halts || errors.Is(err, errLeft) {
 			return err
 		}
 		if err != nil && !passing(err) && !b.isServing() {
@@ -171,7 +174,7 @@ func (b *Bridge) beginTerm(ctx context.Context, end context.CancelCauseFunc) err
 		return err
 	}
 	b.writer.id.Store(0)
-	b.lease.Store(&lease{term, end})
+	b.lease.Store(&lease{term: term, end: end})
 	b.Log.Info("this bridge holds the lease", "term", term)
 	return nil
 }
@@ -182,8 +185,13 @@ func (b *Bridge) transact(ctx context.Context, write func(*Tx)) error {
 	if held == nil {
 		return errDeposed
 	}
+	issued := held.issuedID.Load()
 	return b.unfenced(ctx, func(tx *Tx) {
 		write(tx)
+		if tx.mark(issuedID, "") < issued && !tx.Failed() {
+			tx.Fail(errDiscontinued)
+			held.end(errDiscontinued)
+		}
 		// The next holder cannot raise the mark between this reading and the commit.
 		if term := tx.mark(leaseTerm, "LOCK IN SHARE MODE"); !tx.Failed() && term != held.term {
 			tx.Fail(errDeposed)
@@ -218,9 +226,4 @@ func (b *Bridge) isServing() bool {
 	}
 }
 
-// startServing is for the goroutine of contend.
-func (b *Bridge) startServing() {
-	if !b.isServing() {
-		close(b.serving)
-	}
-}
+func (b *Bridge) startServing() { b.starting.Do(func() { close(b.serving) }) }

@@ -78,7 +78,7 @@ func (b *Bridge) goOnLeaving(ctx context.Context) (left bool, _ error) {
 		if !rules.Loading && rules.Enforcement != model.EnforceObserve {
 			return false, errors.New("the cluster's enforcement is not observe; give \"lanternhold bridge leave\" this bridge's cluster")
 		}
-		if err := b.setMoving(ctx, true); err != nil {
+		if err := b.closeCluster(ctx, &rules); err != nil {
 			return false, err
 		}
 		b.closedAt.Store(new(time.Now()))
@@ -97,6 +97,24 @@ func (b *Bridge) goOnLeaving(ctx context.Context) (left bool, _ error) {
 	return left && err == nil, err
 }
 
+// closeCluster begins no load, which would drop the imported peers. It writes even to a closed cluster, so that no earlier write can open it.
+func (b *Bridge) closeCluster(ctx context.Context, rules *Rules) error {
+	change := map[string]bool{"moving_in": true, "transfer_feed": true}
+	if !rules.Loading {
+		change["loading"], change["leaving"] = true, true
+	}
+	return b.asHolder(ctx, func(ctx context.Context) error { return b.Patch(ctx, SettingsPath, change) })
+}
+
+// WhileStaying is for a Site's own job. It commits what write does while this bridge holds the lease, and the peers are not handed back.
+func (b *Bridge) WhileStaying(ctx context.Context, write func(*Tx)) error {
+	return b.transact(ctx, func(tx *Tx) {
+		if Phase(tx.mark(leavingMark, "")) < HandedBack {
+			write(tx)
+		}
+	})
+}
+
 const isUnsettled = "pending > 0 OR settle_at IS NOT NULL"
 
 // isClosed reports whether the cluster counts no more announces.
@@ -105,10 +123,14 @@ func (b *Bridge) isClosed() bool {
 	return since != nil && time.Since(*since) > closingTime
 }
 
-// handBack follows the last page of peers, in its transaction. A row that still waits would later overwrite the old tracker's.
+// refusedPeers selects the rows that must be written before the old tracker starts. It would count a peer's bytes again from an older row.
+const refusedPeers = " FROM lanternhold_refused WHERE kind IN ('peer', 'counts')"
+
+// handBack follows the last page of peers, in its transaction.
 func handBack(tx *Tx) {
-	tx.setMark(leavingMark, int64(HandedBack))
-	tx.Exec("DELETE FROM lanternhold_refused WHERE kind IN ('peer', 'counts')")
+	if !hasRows(tx, "SELECT 1"+refusedPeers) {
+		tx.setMark(leavingMark, int64(HandedBack))
+	}
 }
 
 // Departure is the operator's side of leaving.
@@ -128,6 +150,8 @@ type Progress struct {
 	// Unsettled members have credit or download on its way. Holders have HeldBytes that their verdicts did not pay.
 	Unsettled, Holders, RefusedRows int64
 	HeldBytes                       float64
+	// PeersRefusal is why the database refuses one of the peers' rows, if it does.
+	PeersRefusal string
 }
 
 // Progress fails if no bridge that can leave has moved this site in.
@@ -144,8 +168,9 @@ func (d Departure) Progress(ctx context.Context) (p Progress, err error) {
 		return p, err
 	}
 	err = d.DB.QueryRowContext(ctx, fmt.Sprintf(`SELECT IS_USED_LOCK(?) IS NOT NULL, COALESCE(SUM(%s), 0), COALESCE(SUM(held > pending), 0),
-		COALESCE(SUM(held - pending), 0), (SELECT COUNT(*) FROM lanternhold_refused) FROM lanternhold_totals`, isUnsettled), leaseLock(database)).
-		Scan(&p.Attended, &p.Unsettled, &p.Holders, &p.HeldBytes, &p.RefusedRows)
+		COALESCE(SUM(held - pending), 0), (SELECT COUNT(*) FROM lanternhold_refused), COALESCE((SELECT error%s LIMIT 1), '') FROM lanternhold_totals`,
+		isUnsettled, refusedPeers), leaseLock(database)).
+		Scan(&p.Attended, &p.Unsettled, &p.Holders, &p.HeldBytes, &p.RefusedRows, &p.PeersRefusal)
 	return p, err
 }
 

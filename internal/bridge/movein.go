@@ -27,10 +27,16 @@ const settingsSpreadTime = 2 * time.Second
 func (b *Bridge) moveIn(ctx context.Context) error {
 	var movedIn bool
 	var feed sql.NullString
-	if err := b.DB.QueryRowContext(ctx, "SELECT moved_in, (SELECT feed FROM lanternhold_cursors) FROM lanternhold_state").Scan(&movedIn, &feed); err != nil || movedIn {
+	if err := b.DB.QueryRowContext(ctx, "SELECT moved_in, (SELECT feed FROM lanternhold_cursors) FROM lanternhold_state").Scan(&movedIn, &feed); err != nil {
 		return err
 	}
-	if review, err := b.site.Review(ctx); err != nil || len(review.Refusals) > 0 {
+	if movedIn {
+		return b.resume(ctx)
+	}
+	if err := b.checkCluster(ctx); err != nil {
+		return err
+	}
+	if review, err := b.review(ctx); err != nil || len(review.Refusals) > 0 {
 		return cmp.Or(err, review.refusal())
 	}
 	if _, err := b.reconcile.plan(ctx); err != nil {
@@ -111,9 +117,16 @@ func (b *Bridge) load(ctx context.Context, firstTry bool) error {
 	if err != nil {
 		return err
 	}
+	rules, err := b.Rules(ctx)
+	if err != nil {
+		return err
+	}
 	// The cluster stays closed until the move is noted, since a second load would undo what members have done meanwhile.
 	err = b.transact(ctx, func(tx *Tx) {
-		b.site.ForgetCounts(tx)
+		// The site's counts stand until that scan replaces them, since its jobs act on a torrent without seeders.
+		tx.setMark(peerScans, 1)
+		tx.setMark(firstScan, 1)
+		tx.setMark(lineage, rules.Lineage)
 		tx.Exec("UPDATE lanternhold_state SET moved_in = 1")
 	})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -15,6 +16,8 @@ import (
 const (
 	// peerScans is the mark that counts the scans to finish: the one under way, and one more if it met a gap.
 	peerScans = "peer_scans"
+	// firstScan is the mark that is set during the move's scan. That only zeroes counts, since the other rows are the old tracker's.
+	firstScan = "first_scan"
 	// ghostsMax bounds what one transaction ends.
 	ghostsMax = 20_000
 )
@@ -44,11 +47,10 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 			page.More = false
 			return
 		}
+		b.mendPeerIDs(tx, &page)
 		scans := tx.mark(peerScans, "")
-		if scans > 0 {
-			noteScanned(tx, page.Peers, page.Torrents)
-		}
-		// An imported peer's row is the old tracker's, and stays as it is until the peer ends. The closing of the cluster ends it only there.
+		ghosts, ended := b.followScan(tx, scans, &page)
+		// An imported peer's row is the old tracker's, and stays as it is until the peer ends. Once the site is leaving, that tracker will end it.
 		changed := slices.DeleteFunc(page.Peers, func(p PeerChange) bool { return p.SiteID == 0 || p.Announces == 0 && (p.Active || phase == Closing) })
 		for i := range changed {
 			if changed[i].Refused {
@@ -59,11 +61,12 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 		if len(changed) > 0 {
 			b.Announces.add(len(changed))
 		}
-		b.writePeers(tx, changed, latestCounts(page.Torrents))
+		b.writePeers(tx, append(changed, ghosts.Peers...), latestCounts(append(page.Torrents, ghosts.Torrents...)), phase)
 		left := scans
 		if page.Gap {
 			left = min(left+1, 2)
-		} else if scans > 0 && !page.More && !page.Delayed && !b.endGhosts(tx) {
+		} else if ended {
+			tx.setMark(firstScan, 0)
 			tx.Exec("DELETE FROM lanternhold_scanned")
 			left--
 		}
@@ -80,13 +83,40 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 	return page.More, err
 }
 
-func (b *Bridge) writePeers(tx *Tx, peers []PeerChange, swarms []SwarmChange) {
+func (b *Bridge) writePeers(tx *Tx, peers []PeerChange, swarms []SwarmChange, phase Phase) {
+	dueMs := tx.nowMs
+	if phase == Closing { // members wait for the refused rows
+		dueMs = math.MaxInt64
+	}
 	write := func(tx *Tx, peers []PeerChange) {
 		b.site.WritePeers(tx, peers)
 		b.noteStops(tx, peers)
 	}
-	writeRows(b, tx, rowKind[PeerChange]{"peer", func(p *PeerChange) string { return fmt.Sprintf("%d %d %x", p.SiteID, p.Member, p.PeerID[:]) }, write, nil}, peers)
-	writeRows(b, tx, rowKind[SwarmChange]{"counts", func(s *SwarmChange) string { return fmt.Sprint(s.SiteID) }, b.site.WriteCounts, nil}, swarms)
+	ofPeers := rowKind[PeerChange]{"peer", func(p *PeerChange) string { return fmt.Sprintf("%d %d %x", p.SiteID, p.Member, p.PeerID[:]) }, write, nil}.batch(tx, peers, dueMs)
+	ofCounts := rowKind[SwarmChange]{"counts", func(s *SwarmChange) string { return fmt.Sprint(s.SiteID) }, b.site.WriteCounts, nil}.batch(tx, swarms, dueMs)
+	b.lockRows(tx, false, slices.Concat(
+		ofPeers.touched(func(p *PeerChange) touched { return touched{p.Member, p.SiteID, p.PeerID[:]} }),
+		ofCounts.touched(func(s *SwarmChange) touched { return touched{torrent: s.SiteID} })))
+	writeRows(b, tx, ofPeers)
+	writeRows(b, tx, ofCounts)
+}
+
+// followScan notes a page of the scan that is under way, if any. After its last it returns some ghosts to end, until there are none.
+func (b *Bridge) followScan(tx *Tx, scans int64, page *peerPage) (ghosts peerPage, ended bool) {
+	if scans == 0 {
+		return ghosts, false
+	}
+	withPeers := tx.mark(firstScan, "") == 0
+	if withPeers {
+		noteScanned(tx, page.Peers, page.Torrents)
+	} else {
+		noteScanned(tx, nil, page.Torrents)
+	}
+	if page.Gap || page.More || page.Delayed {
+		return ghosts, false
+	}
+	ghosts = b.findGhosts(tx, withPeers)
+	return ghosts, len(ghosts.Peers)+len(ghosts.Torrents) == 0
 }
 
 // noteScanned lists a torrent's counts as a peer of member 0.
@@ -100,29 +130,28 @@ func noteScanned(tx *Tx, peers []PeerChange, swarms []SwarmChange) {
 	tx.Exec("REPLACE INTO lanternhold_scanned SELECT torrent, member_id, peer, live FROM lanternhold_seen ORDER BY n")
 }
 
-// endGhosts ends some of what the site shows and the scan has not met, and reports whether there was any.
-func (b *Bridge) endGhosts(tx *Tx) (found bool) {
+// findGhosts returns the ends of some of what the site shows and the scan has not met.
+func (b *Bridge) findGhosts(tx *Tx, withPeers bool) (ghosts peerPage) {
 	const scanned = "EXISTS (SELECT 1 FROM lanternhold_scanned s FORCE INDEX (PRIMARY) WHERE s.torrent = shown.torrent AND s.member_id = "
 	activePeers, countedTorrents := b.site.Shown()
-	var peers []PeerChange
-	var swarms []SwarmChange
-	tx.each(fmt.Sprintf("SELECT shown.*, %[1]sshown.member_id AND s.live) FROM (%[2]s) shown WHERE NOT %[1]sshown.member_id AND s.peer = shown.peer) LIMIT %[3]d",
-		scanned, activePeers, ghostsMax), func(rows *sql.Rows) error {
-		var p PeerChange
-		err := rows.Scan(&p.SiteID, &p.Member, Binary(p.PeerID[:]), &p.MemberActive)
-		if err == nil {
-			peers = append(peers, p)
-		}
-		return err
-	})
+	if withPeers {
+		tx.each(fmt.Sprintf("SELECT shown.*, %[1]sshown.member_id AND s.live) FROM (%[2]s) shown WHERE NOT %[1]sshown.member_id AND s.peer = shown.peer) LIMIT %[3]d",
+			scanned, activePeers, ghostsMax), func(rows *sql.Rows) error {
+			var p PeerChange
+			err := rows.Scan(&p.SiteID, &p.Member, Binary(p.PeerID[:]), &p.MemberActive)
+			if err == nil {
+				ghosts.Peers = append(ghosts.Peers, p)
+			}
+			return err
+		})
+	}
 	tx.each(fmt.Sprintf("SELECT torrent FROM (%s) shown WHERE NOT %s0) LIMIT %d", countedTorrents, scanned, ghostsMax), func(rows *sql.Rows) error {
-		swarms = append(swarms, SwarmChange{})
-		return rows.Scan(&swarms[len(swarms)-1].SiteID)
+		ghosts.Torrents = append(ghosts.Torrents, SwarmChange{})
+		return rows.Scan(&ghosts.Torrents[len(ghosts.Torrents)-1].SiteID)
 	})
-	noteScanned(tx, peers, swarms)
-	b.noteGhosts(tx, peers)
-	b.writePeers(tx, peers, swarms)
-	return len(peers)+len(swarms) > 0
+	noteScanned(tx, ghosts.Peers, ghosts.Torrents)
+	b.noteGhosts(tx, ghosts.Peers)
+	return ghosts
 }
 
 // latestCounts keeps the last row of each torrent of the site.

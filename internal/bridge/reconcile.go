@@ -34,6 +34,8 @@ type Plan struct {
 	Tokens   []Token
 	Settings *Settings
 
+	// surrender has the members whose passkey at the tracker is another's on the site.
+	surrender []uint64
 	// withheld has the torrents that the site lacks and the tracker does not serve, and withhold those that are to join them.
 	withheld, withhold []model.InfoHash
 	// lackedIDs has the site's id for each of Delete and withheld.
@@ -43,11 +45,13 @@ type Plan struct {
 	listed  map[model.InfoHash]bool
 	// tracked holds the members that the tracker has, or is about to, and taken those of the site's that it has.
 	tracked, taken map[uint64]bool
+	// highestID is that of the site's members.
+	highestID uint64
 	// served and trackedTokens are what the tracker has before the plan.
 	served        served
 	trackedTokens int
-	// granted holds the paths of the site's tokens.
-	granted map[string]bool
+	// granted holds the paths of the site's tokens, and spent those of the removed ones whose row says so.
+	granted, spent map[string]bool
 	// refilling holds the kinds of removal whose table has just regained a row, and approved those that the operator has allowed.
 	refilling, approved map[string]bool
 	// newPasskeys and newTorrents count the rows that every site calls its tracker about.
@@ -88,6 +92,8 @@ type reconciler struct {
 	loading bool
 	// withoutSnatches is set while the site's counts hold snatches that clients will report again.
 	withoutSnatches bool
+	// raisesSnatches is set for the one pass that sends them all, long after a restore.
+	raisesSnatches bool
 	// lostAddresses is set from a restore until the confirmer has been told.
 	lostAddresses bool
 	// freeMembers and freeTorrents are those of the last plan.
@@ -137,6 +143,9 @@ func (r *reconciler) read(ctx context.Context) (*Plan, error) {
 	hinted := r.deletions.list()
 	plan, err := r.plan(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.noteMemberIDs(ctx, plan); err != nil {
 		return nil, err
 	}
 	return plan, r.deleteHinted(ctx, plan, hinted)
@@ -195,10 +204,10 @@ type trackedMember struct {
 
 func (m *Member) hasPasskey() bool { return len(m.Passkey) == len(model.Passkey{}) }
 
-// hasPasskeyOf and agreesWith take a row that has a passkey.
-func (known *trackedMember) hasPasskeyOf(m *Member) bool {
-	return known.Passkey == new(model.Passkey([]byte(m.Passkey))).Tag()
-}
+// passkeyTag, hasPasskeyOf and agreesWith take a row that has a passkey.
+func (m *Member) passkeyTag() model.PasskeyTag { return new(model.Passkey([]byte(m.Passkey))).Tag() }
+
+func (known *trackedMember) hasPasskeyOf(m *Member) bool { return known.Passkey == m.passkeyTag() }
 
 func (known *trackedMember) agreesWith(m *Member) bool {
 	return known.hasPasskeyOf(m) && known.MemberRules == m.MemberRules && known.Name == cmp.Or(oneLine(m.Name), known.Name)
@@ -224,7 +233,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		}
 	}
 	for _, m := range members {
-		if !m.hasPasskey() { // it cannot announce, so its last passkey must not work either
+		if plan.highestID = max(plan.highestID, m.ID); !m.hasPasskey() { // it cannot announce, so its last passkey must not work either
 			if !m.Disabled {
 				r.WarnOnce(MemberPath(m.ID), "a member of the site is not served, since its passkey is not 32 characters long", "member", m.ID)
 			}
@@ -253,6 +262,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 			plan.Disable = append(plan.Disable, id)
 		}
 	}
+	r.planSurrenders(plan, listed, members)
 	return nil
 }
 
@@ -282,10 +292,10 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 		if isKnown || t.FreeByRow {
 			plan.freeTorrents.follow(&r.freeTorrents, t.InfoHash, t.FreeByRow, known.Percentages, t.Percentages)
 		}
-		if r.withoutSnatches || isKnown && !known.Deleted && !r.loading {
+		if r.withoutSnatches || isKnown && !known.Deleted && !r.loading && !r.raisesSnatches {
 			t.Snatches = 0
 		}
-		if known.needsLine(&t) {
+		if known.needsLine(&t) || r.raisesSnatches && t.Snatches > 0 {
 			plan.Torrents = append(plan.Torrents, t)
 		}
 		if !isKnown {
@@ -349,7 +359,7 @@ func (r *reconciler) planTokens(ctx context.Context, plan *Plan) error {
 		token.Remove = true
 		plan.Tokens = append(plan.Tokens, token)
 	}
-	return nil
+	return r.findSpentTokens(ctx, plan)
 }
 
 func (r *reconciler) planSettings(ctx context.Context, plan *Plan) error {

@@ -70,12 +70,38 @@ type rowKind[T any] struct {
 
 var errOrphan = errors.New("the site lacks the row of its member or torrent")
 
-// writeRows writes rows. One that the database refuses waits in lanternhold_refused, and is
+// batch is the rows of one kind that a page writes: its own, and those of lanternhold_refused whose time has come.
+type batch[T any] struct {
+	rowKind[T]
+	due, rows []T
+	// waiting is set if any row of the kind has been refused.
+	waiting bool
+}
+
+// batch takes the rows that are due by dueMs.
+func (kind rowKind[T]) batch(tx *Tx, rows []T, dueMs int64) *batch[T] {
+	all := &batch[T]{rowKind: kind, rows: rows, waiting: hasRows(tx, "SELECT 1 FROM lanternhold_refused WHERE kind = '"+kind.name+"'")}
+	if all.waiting {
+		all.due = dueRows[T](tx, kind.name, dueMs)
+	}
+	return all
+}
+
+func (all *batch[T]) touched(of func(*T) touched) (keys []touched) {
+	for _, rows := range [][]T{all.due, all.rows} {
+		for i := range rows {
+			keys = append(keys, of(&rows[i]))
+		}
+	}
+	return keys
+}
+
+// writeRows writes a batch. A row that the database refuses waits in lanternhold_refused, and is
 // tried again with later pages until it is written or replaced.
-func writeRows[T any](b *Bridge, tx *Tx, kind rowKind[T], rows []T) {
+func writeRows[T any](b *Bridge, tx *Tx, all *batch[T]) {
+	kind := all.rowKind
 	write := kind.write
-	waiting := hasRows(tx, "SELECT 1 FROM lanternhold_refused WHERE kind = '"+kind.name+"'")
-	if waiting {
+	if all.waiting {
 		write = func(tx *Tx, rows []T) {
 			kind.write(tx, rows)
 			Stage(tx, "lanternhold_replaced", "id VARBINARY(100)", rows, func(row *T) []any { return []any{kind.id(row)} })
@@ -96,14 +122,15 @@ func writeRows[T any](b *Bridge, tx *Tx, kind rowKind[T], rows []T) {
 		})
 		return whole
 	}
-	for tries := 0; waiting && tries < retriesMax; tries++ {
-		due := dueRows[T](tx, kind.name)
-		waiting = try(due) && len(due) == retriedRowsMax
+	for due := range slices.Chunk(all.due, retriedRowsMax) {
+		if !try(due) {
+			break
+		}
 	}
-	try(rows)
+	try(all.rows)
 }
 
-func (kind *rowKind[T]) setAside(tx *Tx, rows []T, cause error, wait time.Duration) {
+func (kind rowKind[T]) setAside(tx *Tx, rows []T, cause error, wait time.Duration) {
 	if len(rows) == 0 {
 		return
 	}
@@ -116,11 +143,11 @@ func (kind *rowKind[T]) setAside(tx *Tx, rows []T, cause error, wait time.Durati
 		kind.name, fmt.Sprintf("%.1000s", cause), tx.nowMs+wait.Milliseconds())
 }
 
-func dueRows[T any](tx *Tx, kind string) (due []T) {
+func dueRows[T any](tx *Tx, kind string, dueMs int64) (due []T) {
 	tx.each("SELECT content FROM lanternhold_refused WHERE kind = ? AND retry_at <= ? ORDER BY retry_at LIMIT ?", func(rows *sql.Rows) error {
 		var content []byte
 		due = append(due, *new(T))
 		return errors.Join(rows.Scan(&content), json.Unmarshal(content, &due[len(due)-1]))
-	}, kind, tx.nowMs, retriedRowsMax)
+	}, kind, dueMs, retriesMax*retriedRowsMax)
 	return due
 }

@@ -64,7 +64,7 @@ func (g *guardedTable) request() *Request {
 func (p *Plan) guarded() []guardedTable {
 	disables := func(m Member) bool { return m.Disabled && p.served.members[m.ID] }
 	withdraws := func(t Torrent) bool { return t.Status != Approved && p.served.torrents[t.InfoHash] }
-	ends := func(t Token) bool { return t.Remove }
+	ends := func(t Token) bool { return t.Remove && !p.spent[t.Path()] }
 	return []guardedTable{
 		{removal{len(p.Disable) + count(p.Members, disables), len(p.served.members)}, membersKind, "disable", func() {
 			p.Disable, p.Members = nil, slices.DeleteFunc(p.Members, disables)

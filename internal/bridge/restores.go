@@ -75,6 +75,9 @@ func requireApproval(tx *Tx, doubt error) {
 
 // cut takes from a transfer what the site has already. With an error the transfer is still cut, as well as can be.
 func cut(t *Transfer, b *books, g *given) error {
+	if t.onlyTotals {
+		return g.take(t, b.takeAdvance(t.SiteID), 0)
+	}
 	unlogged := b.rewind(t)
 	if t.PairTotals == nil {
 		b.takeIncrement(t)
@@ -90,10 +93,11 @@ func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
 	isEmpty := func(t Transfer) bool {
 		return t.rise() == rise{} && t.Credited == 0 && !t.TokenSpent && !t.SeedRepeated
 	}
-	if transfers = slices.DeleteFunc(transfers, isEmpty); len(transfers) == 0 {
+	if transfers = slices.DeleteFunc(transfers, func(t Transfer) bool { return isEmpty(t) && !t.onlyTotals }); len(transfers) == 0 {
 		return nil
 	}
 	log, pairs, restore := readLog(tx, transfers), readGiven(tx, transfers), tx.mark(restores, "")
+	awards := readAwards(tx)
 	var unloggedBeforeMs int64
 	if restore > 0 {
 		unloggedBeforeMs = tx.UpgradedAtMs()
@@ -102,7 +106,12 @@ func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
 	for i := range transfers {
 		t := &transfers[i]
 		b, hadBytes, hadSeeded := log[t.Member], t.Amounts != Amounts{}, t.SeededMs > 0
-		err := cut(t, b, pairs.of[pair{t.Member, t.InfoHash}])
+		g, uncut := pairs.of[pair{t.Member, t.InfoHash}], t.Awarded
+		told := t.PairTotals != nil && (!g.known || g.sinceMs == t.PairTotals.SinceMs)
+		err := cut(t, b, g)
+		if !t.onlyTotals {
+			awards.follow(t, uncut, told && err == nil)
+		}
 		t.SeedRepeated = hadSeeded && t.SeededMs == 0
 		if t.AtMs < unloggedBeforeMs {
 			b.dropUnloggedRepeat(tx, site, t, hadBytes)
@@ -113,5 +122,36 @@ func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
 	requireApproval(tx, doubt)
 	log.write(tx)
 	pairs.write(tx)
+	awards.write(tx)
 	return slices.DeleteFunc(transfers, isEmpty)
+}
+
+// A restore lowers the tracker's counts of snatches, and clients report only some of those again. The site's counts have
+// them all. So once the clients have been heard, one pass raises the tracker's to them. Sooner, it would count some twice.
+
+const (
+	// snatchesDue is the mark of when that pass is due, by the tracker's clock, or zero.
+	snatchesDue = "snatches_due"
+	// heardAfterMs is chosen, above the two hours for which Transmission may stay away after an outage.
+	heardAfterMs = int64(3 * time.Hour / time.Millisecond)
+)
+
+func (b *Bridge) putOffSnatches(tx *Tx, rules *Rules) {
+	tx.setMark(snatchesDue, b.API.Now().UnixMilli()+max(heardAfterMs, 3*rules.AnnounceIntervalMs))
+}
+
+// dueSnatches returns that mark if its time has come, and otherwise zero.
+func (b *Bridge) dueSnatches(ctx context.Context) (dueMs int64, err error) {
+	err = b.transact(ctx, func(tx *Tx) { dueMs = tx.mark(snatchesDue, "") })
+	if dueMs > b.API.Now().UnixMilli() {
+		dueMs = 0
+	}
+	return dueMs, err
+}
+
+// noteSnatchesRaised leaves the mark of a restore that has come meanwhile.
+func (b *Bridge) noteSnatchesRaised(ctx context.Context, dueMs int64) error {
+	return b.transact(ctx, func(tx *Tx) {
+		tx.Exec("UPDATE lanternhold_marks SET value = 0 WHERE name = ? AND value = ?", snatchesDue, dueMs)
+	})
 }

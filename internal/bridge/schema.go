@@ -32,7 +32,8 @@ var schema = []string{
 	`CREATE TABLE IF NOT EXISTS lanternhold_marks (name VARBINARY(20) PRIMARY KEY, value BIGINT NOT NULL) ENGINE=InnoDB`,
 	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + leaseTerm + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0),
 		('` + settledPasses + `', 0), ('` + clockOffset + `', 0), ('` + upPercent + `', 0), ('` + downPercent + `', 0),
-		('` + upPercent + seenAt + `', 0), ('` + downPercent + seenAt + `', 0), ('` + siteOffset + `', 0), ('` + leavingMark + `', 0)`,
+		('` + upPercent + seenAt + `', 0), ('` + downPercent + seenAt + `', 0), ('` + siteOffset + `', 0), ('` + leavingMark + `', 0),
+		('` + firstScan + `', 0), ('` + issuedID + `', 0), ('` + snatchesDue + `', 0), ('` + lineage + `', 0), ('` + feedGap + `', 0)`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, estimated BIGINT NOT NULL, rest_ms BIGINT NOT NULL,
 		through BIGINT NOT NULL, PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
 	// See given.go.
@@ -54,7 +55,9 @@ var schema = []string{
 	// See forward.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_calls (id VARBINARY(32) PRIMARY KEY, content MEDIUMBLOB NOT NULL, taken BOOL NOT NULL DEFAULT 0,
 		status INT NOT NULL DEFAULT 0, reply BLOB) ENGINE=InnoDB`,
-	seedingTable, ghostsTable, stopsTable, openingsTable,
+	seedingTable, ghostsTable, stopsTable, openingsTable, straysTable, followedTable, behindTable, awardsTable,
+	// See nexusphp/seeders.go.
+	`CREATE TABLE IF NOT EXISTS lanternhold_surplus (torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), PRIMARY KEY (torrent, member_id, peer)) ENGINE=InnoDB`,
 	// See gazelle/token_cache.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_uncached (n BIGINT AUTO_INCREMENT PRIMARY KEY, member_id BIGINT UNSIGNED NOT NULL) ENGINE=InnoDB`,
 	// See nexusphp/batches.go.

@@ -27,12 +27,27 @@ func EstimateSeedTimes(tx *Tx, rowsOf string, write func()) {
 	add("+")
 }
 
+// settles holds for a staged transfer x that takes the place of its estimate. Time that a restored cluster has counted again adds nothing, and still does.
+const settles = " WHERE x.seeded_ms > 0 OR x.seeded_at > s.through"
+
 // SettleSeedTimes follows the writing of the staged transfers.
 func SettleSeedTimes(tx *Tx, rowsOf string) {
 	openSeedTimes(tx, "lanternhold_transfers")
-	// Time that a restored cluster has counted again adds nothing, and still takes the place of its estimate.
-	const settles = " WHERE x.seeded_ms > 0 OR x.seeded_at > s.through"
 	tx.Exec("UPDATE lanternhold_transfers x" + SeededOf + rowsOf + `
 		SET h.seedtime = GREATEST(CAST(h.seedtime AS SIGNED) - s.estimated + (s.rest_ms + x.seeded_ms) DIV 1000, 0)` + settles)
 	tx.Exec("UPDATE lanternhold_transfers x" + SeededOf + " SET s.estimated = 0, s.rest_ms = (s.rest_ms + x.seeded_ms) MOD 1000, s.through = x.seeded_at" + settles)
 }
+
+// RaiseSeedTimes is SettleSeedTimes for a column that must never fall. What was estimated too high is carried forward as a negative rest_ms.
+func RaiseSeedTimes(tx *Tx, rowsOf string) {
+	openSeedTimes(tx, "lanternhold_transfers")
+	const dueMs = "(s.rest_ms + x.seeded_ms - 1000 * s.estimated)"
+	tx.Exec("UPDATE lanternhold_transfers x" + SeededOf + rowsOf + " SET h.seedtime = h.seedtime + GREATEST(" + dueMs + ", 0) DIV 1000" + settles)
+	// A statement on several tables makes its assignments in no fixed order.
+	tx.Exec("UPDATE lanternhold_transfers x" + SeededOf + " SET s.rest_ms = IF(" + dueMs + " < 0, " + dueMs + ", " + dueMs + " MOD 1000)" + settles)
+	tx.Exec("UPDATE lanternhold_transfers x" + SeededOf + " SET s.estimated = 0, s.through = x.seeded_at" + settles)
+}
+
+// WithheldSec is an expression, inside EstimateSeedTimes, for what such a column's estimate must leave out. The first after a transfer repays
+// what is carried forward, and one second more, since a difference of whole seconds can be that much too high.
+const WithheldSec = "IF(s.estimated + CAST(h.seedtime AS SIGNED) = 0, 1 + (GREATEST(-s.rest_ms, 0) + 999) DIV 1000, 0)"

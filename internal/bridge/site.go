@@ -26,6 +26,9 @@ type Site interface {
 	AddressSources() []AddressSource
 	// Totals names the table with the columns uploaded and downloaded, and its key.
 	Totals() (table, key string)
+	// Accounts names the table that gives members their ids.
+	Accounts() string
+	Uploads() Uploads
 
 	// LearnZone comes at the move, before anything is written.
 	LearnZone(ctx context.Context) error
@@ -34,8 +37,8 @@ type Site interface {
 
 	// Written names the tables that the exporter writes.
 	Written() []string
-	// ForgetCounts zeroes every torrent's seeders and leechers.
-	ForgetCounts(tx *Tx)
+	// Lock takes the locks that the writing of a page will need.
+	Lock(Locks)
 	// Shown returns queries of the active peers (torrent, member_id, peer) and of the torrents that count any (torrent).
 	Shown() (peers, torrents string)
 	// EndedSince returns the table of peers and a condition that joins it to x.torrent, x.member_id and x.peer.
@@ -160,6 +163,8 @@ type LivePeer struct {
 	Left       int64          `json:"left"`
 	// Event is Inactive or empty.
 	Event string `json:"event,omitempty"`
+	// TwoFamilies is set if the old tracker lists it with an address of the other family too, which its client may only have named.
+	TwoFamilies bool `json:"-"`
 }
 
 // Inactive is the Event of a peer that has lapsed or stopped. It is a base, and is not listed.
@@ -198,7 +203,8 @@ func (p *PeerChange) Addr() (addr netip.AddrPort) {
 
 // SwarmChange is a torrent's present counts.
 type SwarmChange struct {
-	SiteID uint64 `json:"site_id"`
+	SiteID   uint64         `json:"site_id"`
+	InfoHash model.InfoHash `json:"info_hash"`
 	model.Counts
 }
 
@@ -230,6 +236,8 @@ type Transfer struct {
 	OrphanedUntil int64 `json:"orphaned_until,omitempty"`
 	// Refused names a transfer that waits in lanternhold_refused.
 	Refused string `json:"refused,omitempty"`
+	// afterGap is set while the site may lack all that a pair has had. onlyTotals is set on one that has nothing but PairTotals.
+	afterGap, onlyTotals bool
 }
 
 // Amounts are upload and download, as announced and as the site is to count them.

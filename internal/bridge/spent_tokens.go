@@ -33,3 +33,32 @@ func (r *reconciler) dropTokensOfRefusedSnatches(ctx context.Context, plan *Plan
 	plan.Tokens = slices.DeleteFunc(plan.Tokens, func(t Token) bool { return t.mayBeSpent() && spent[t.Path()] })
 	return err
 }
+
+// SpentTokens is a Site whose table keeps the rows of spent tokens.
+type SpentTokens interface {
+	// Spent returns those of some members.
+	Spent(ctx context.Context, members []uint64) ([]Token, error)
+}
+
+// findSpentTokens takes the removals whose row says that they are spent out of what may wait for approval. A restore brings many back at once.
+func (r *reconciler) findSpentTokens(ctx context.Context, plan *Plan) error {
+	site, keeps := r.site.(SpentTokens)
+	var members []uint64
+	for _, t := range plan.Tokens {
+		if t.Remove && keeps {
+			members = append(members, t.Member)
+		}
+	}
+	slices.Sort(members)
+	plan.spent = map[string]bool{}
+	for chunk := range slices.Chunk(slices.Compact(members), tokensMax) {
+		tokens, err := site.Spent(ctx, chunk)
+		if err != nil {
+			return err
+		}
+		for _, t := range tokens {
+			plan.spent[t.Path()] = true
+		}
+	}
+	return nil
+}

@@ -233,6 +233,7 @@ type Rules struct {
 	AfterRestore       bool  `json:"after_restore"`
 	Loading            bool  `json:"loading"`
 	TransferFeed       bool  `json:"transfer_feed"`
+	Lineage            int64 `json:"lineage"`
 	RestoredToMs       int64 `json:"restored_to"`
 	UpPercent          int64 `json:"up_percent"`
 	DownPercent        int64 `json:"down_percent"`

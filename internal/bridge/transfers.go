@@ -20,8 +20,15 @@ func (t *Transfer) refusedID() string {
 	return t.Refused
 }
 
-func (b *Bridge) writeTransfers(tx *Tx, transfers []Transfer) {
-	writeRows(b, tx, rowKind[Transfer]{"transfer", (*Transfer).refusedID, b.site.WriteTransfers, b.findOrphans}, transfers)
+// transferBatch mends the transfers' ids.
+func (b *Bridge) transferBatch(tx *Tx, transfers []Transfer) *batch[Transfer] {
+	write := func(tx *Tx, transfers []Transfer) {
+		b.site.WriteTransfers(tx, slices.DeleteFunc(slices.Clone(transfers), func(t Transfer) bool { return t.SiteID == 0 }))
+	}
+	all := rowKind[Transfer]{"transfer", (*Transfer).refusedID, write, b.findOrphans}.batch(tx, transfers, tx.nowMs)
+	b.mendTransferIDs(tx, all.due)
+	b.mendTransferIDs(tx, all.rows)
+	return all
 }
 
 // HasUserAndTorrent is Site.Parents for the tables users and torrents.
@@ -33,7 +40,7 @@ func (b *Bridge) findOrphans(tx *Tx, transfers []Transfer) (ready, orphans []Tra
 	Stage(tx, "lanternhold_parents", "member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED", transfers, func(t *Transfer) []any { return []any{t.Member, t.SiteID} })
 	settled, waits := tx.mark(settledPasses, ""), map[int]bool{}
 	unreadable := tx.attempt(refusesAll, func(tx *Tx) {
-		tx.each("SELECT n FROM lanternhold_parents x WHERE NOT "+b.site.Parents(), func(rows *sql.Rows) error {
+		tx.each("SELECT n FROM lanternhold_parents x WHERE x.torrent <> 0 AND NOT "+b.site.Parents(), func(rows *sql.Rows) error {
 			var n int
 			err := rows.Scan(&n)
 			transfers[n].OrphanedUntil = cmp.Or(transfers[n].OrphanedUntil, settled+2) // one pass may be under way

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/report"
 	"github.com/lanternhold/lanternhold/internal/sleep"
@@ -18,12 +19,18 @@ import (
 
 // A bridge that watches keeps a trial cluster current while the old tracker serves. It only reads the database, takes
 // no calls and needs no lease. Nobody reads that cluster's replies, so a removal harms no member and needs no approval.
+// That ends with a move. So a watcher stops once a bridge holds the lease, and its writes name a writer that the move supersedes.
 // The site's totals at the start lie in the cluster, as opening balances, so a watcher may be restarted.
 
 var errMovedIn = errors.New("this site has moved in, so there is no old tracker to watch; leave out --watch")
 
+// largeRemovalPasses is for how many passes a large removal is not copied, since its table may be being loaded.
+const largeRemovalPasses = 3
+
 type watcher struct {
 	*Bridge
+	// spared counts those passes, by the kind of removal.
+	spared     map[string]int
 	loaded     bool
 	accounts   Accounts
 	comparison *report.Comparison
@@ -32,40 +39,75 @@ type watcher struct {
 // Watch runs until ctx ends, or until it finds that the site cannot be loaded.
 func (b *Bridge) Watch(ctx context.Context) error {
 	b.watching = true
-	w := &watcher{Bridge: b}
-	for !w.loaded {
-		if err := w.begin(ctx); err != nil && !passing(err) {
-			return err
-		} else if err != nil {
-			b.Warn(ctx, "the database or the cluster is away; trying again", err)
-			if !sleep.For(ctx, min(retryAfter, b.ReconcileEvery)) {
-				return nil
-			}
-		}
-	}
-	b.Log.Info("the site is being watched")
-	var jobs sync.WaitGroup
-	defer jobs.Wait()
-	jobs.Go(func() { b.confirmAddresses(ctx) })
-	jobs.Go(func() { b.FollowNewest(ctx) })
+	w := &watcher{Bridge: b, spared: map[string]int{}}
 	for {
-		b.Warn(ctx, "the tracker was not reconciled with the site; trying again", w.copySite(ctx))
-		b.reconcile.offerAddressRound()
-		b.Warn(ctx, "the totals were not compared with the site's; trying again", w.compare(ctx))
-		if !sleep.For(ctx, b.ReconcileEvery) {
+		err := w.watch(ctx)
+		if !passing(err) {
+			return err
+		}
+		if b.Warn(ctx, "the database or the cluster is away; trying again", err); !sleep.For(ctx, min(retryAfter, b.ReconcileEvery)) {
 			return nil
 		}
 	}
 }
 
-// begin loads the site like a move, unless the cluster has counted bytes already. So both sides count on from the same counters.
-func (w *watcher) begin(ctx context.Context) error {
-	if _, movedIn, err := w.state(ctx); movedIn {
-		return errMovedIn
-	} else if err != nil && !errors.Is(err, sql.ErrNoRows) && !slices.Contains([]uint16{errNoSuchTable, errTableDenied}, errorNumber(err)) {
+func (w *watcher) watch(ctx context.Context) error {
+	if err := w.checkNotMoved(ctx); err != nil {
 		return err
 	}
-	review, err := w.site.Review(ctx)
+	writer, err := w.writerID(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(client.AsWriter(ctx, writer))
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	defer stop()
+	if err := w.begin(ctx); err != nil {
+		return err
+	}
+	w.Log.Info("the site is being watched")
+	jobs.Go(func() { w.confirmAddresses(ctx) })
+	jobs.Go(func() { w.FollowNewest(ctx) })
+	for {
+		err := w.checkNotMoved(ctx)
+		if err == nil {
+			err = w.copySite(ctx)
+		}
+		if errors.Is(err, errMovedIn) {
+			return err
+		} else if isSuperseded(err) {
+			return errors.New("another program has begun to write to this cluster, so this bridge watches no longer")
+		}
+		w.Warn(ctx, "the tracker was not reconciled with the site; trying again", err)
+		w.reconcile.offerAddressRound()
+		w.Warn(ctx, "the totals were not compared with the site's; trying again", w.compare(ctx))
+		if !sleep.For(ctx, w.ReconcileEvery) {
+			return nil
+		}
+	}
+}
+
+// checkNotMoved also looks at the lease, since the move may be under way, or the account may not read the bridge's tables.
+func (w *watcher) checkNotMoved(ctx context.Context) error {
+	_, movedIn, err := w.state(ctx)
+	if err != nil && !errors.Is(err, sql.ErrNoRows) && !slices.Contains([]uint16{errNoSuchTable, errTableDenied}, errorNumber(err)) {
+		return err
+	}
+	var database string
+	var leased bool
+	if err = w.DB.QueryRowContext(ctx, "SELECT DATABASE()").Scan(&database); err == nil {
+		err = w.DB.QueryRowContext(ctx, "SELECT IS_USED_LOCK(?) IS NOT NULL", leaseLock(database)).Scan(&leased)
+	}
+	if movedIn || leased {
+		return errMovedIn
+	}
+	return err
+}
+
+// begin loads the site like a move, unless the cluster has counted bytes already. So both sides count on from the same counters.
+func (w *watcher) begin(ctx context.Context) error {
+	review, err := w.review(ctx)
 	if err != nil {
 		return err
 	}
@@ -100,8 +142,10 @@ func (w *watcher) copySite(ctx context.Context) error {
 		return err
 	}
 	for _, table := range plan.guarded() {
-		if table.isLarge() {
-			w.WarnOnce(table.kind, "a large removal is not copied, since the table may be being loaded", "reason", table.request().What)
+		if !table.isLarge() {
+			delete(w.spared, table.kind)
+		} else if w.spared[table.kind]++; w.spared[table.kind] <= largeRemovalPasses {
+			w.Log.Warn("a large removal is not copied yet, since the table may be being loaded", "reason", table.request().What)
 			table.spare()
 		}
 	}

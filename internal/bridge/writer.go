@@ -51,14 +51,18 @@ func (b *Bridge) asWriter(ctx context.Context, send func(context.Context) error)
 		return err
 	}
 	err = send(client.AsWriter(ctx, id))
-	refusal, refused := errors.AsType[*client.Error](err)
-	if refused && refusal.Message == directory.ErrSuperseded.Error() {
+	if isSuperseded(err) {
 		err = errSuperseded
 	}
 	if errors.Is(err, errSuperseded) || errors.Is(err, client.ErrUnavailable) {
 		b.writer.id.CompareAndSwap(id, 0)
 	}
 	return err
+}
+
+func isSuperseded(err error) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return refused && refusal.Message == directory.ErrSuperseded.Error()
 }
 
 // asHolder is asWriter for what only the holder of the lease may send.

@@ -77,7 +77,9 @@ func TestAWriteThatWasGivenUpUndoesNoLaterCall(t *testing.T) {
 func TestTheClusterOpensOnlyOnceTheMoveIsNoted(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, gazelleSite, 1)
-	b.exec("UPDATE torrents_leech_stats SET Seeders = 1")
+	// The noting of the move waits for the job.
+	b.exec(`CREATE TABLE lanternhold_state (id TINYINT PRIMARY KEY, version INT NOT NULL, moved_in BOOL NOT NULL DEFAULT 0, feed TEXT, peers TEXT);
+		CREATE TRIGGER noting BEFORE UPDATE ON lanternhold_state FOR EACH ROW IF NEW.moved_in THEN UPDATE torrents_leech_stats SET Seeders = 0; END IF`)
 	job, err := b.db.Begin()
 	must(t, err)
 	_, err = job.Exec("UPDATE torrents_leech_stats SET Snatched = 1")

@@ -208,7 +208,7 @@ func TestNexusPHPsPeersKeepTheirTimesAndCountOnFromTheOldTrackersRows(t *testing
 	b.await("SELECT ip, ipv4, ipv6, port, seeder, passkey, to_go FROM peers WHERE userid = 1", "127.0.0.1 127.0.0.1  1001 yes "+passkey(1)+" 0")
 	b.await("SELECT TIMESTAMPDIFF(SECOND, last_action, "+inChina+") >= 3 FROM peers WHERE userid = 1", "1")
 	b.announce(peer{member: 1, hash: id20(1), uploaded: mib})
-	b.await("SELECT seedtime >= 2, seedtime = TIMESTAMPDIFF(SECOND, startdat, last_action) FROM snatched WHERE userid = 1", "1 1")
+	b.await("SELECT seedtime >= 2, seedtime = TIMESTAMPDIFF(SECOND, startdat, last_action) - 1 FROM snatched WHERE userid = 1", "1 1")
 	b.announce(peer{member: 1, hash: id20(1), uploaded: mib, event: "stopped"})
 	var ledger api.Member
 	b.awaitMember(1, func(m api.Member) bool { ledger = m; return m.SeededMs > 0 })

@@ -242,7 +242,17 @@ func (b *bridged) startBridge() *process {
 
 // newSmallSite has one node, and as many members as torrents, which have no files.
 func newSmallSite(t *testing.T, f family, count int) *bridged {
-	b := newBridged(t, f, local.Options{Cluster: quick, Nodes: 1})
+	return newBridged(t, f, local.Options{Cluster: quick, Nodes: 1}).filled(count)
+}
+
+// newQuietSite is newSmallSite with an interval in which no peer lapses.
+func newQuietSite(t *testing.T, f family, count int) *bridged {
+	options := local.Options{Cluster: quick, Nodes: 1}
+	options.Interval *= 900
+	return newBridged(t, f, options).filled(count)
+}
+
+func (b *bridged) filled(count int) *bridged {
 	b.addMembers(count)
 	for id := 1; id <= count; id++ {
 		b.exec(b.addTorrent, id, fmt.Sprintf("%x", id20(id)), int64(torrentBytes))

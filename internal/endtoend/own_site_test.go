@@ -4,6 +4,7 @@ package endtoend_test
 
 import (
 	"fmt"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -118,4 +119,75 @@ func TestTheExampleSiteAppliesTheFeedExactlyOnce(t *testing.T) {
 	s.trade((rounds+1)*step, "")
 	s.awaitMember(1, func(m api.Member) bool { return m.Awarded == (rounds+1)*step })
 	o.await("SELECT uploaded FROM users WHERE id = 1", fmt.Sprintf("[(%d,)]", (rounds+1)*step+rounds*bonus))
+}
+
+func TestTheExampleSiteKeepsUpWithManyMembersAndStopsIfItsDatabaseForgetsOne(t *testing.T) {
+	t.Parallel()
+	const members = 25_000
+	s, o := newSite(t, &localtest.Start(t, local.Options{Cluster: quick, Nodes: 1}).Description), ownSite{t, filepath.Join(t.TempDir(), "site.db")}
+	s.register(0, id20(1))
+	o.sql("CREATE TABLE users (id INTEGER PRIMARY KEY, passkey TEXT, enabled INTEGER, uploaded INTEGER, downloaded INTEGER)")
+	o.sql(fmt.Sprintf("WITH RECURSIVE n(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n WHERE id < %d) INSERT INTO users SELECT id, printf('x%%031d', id), 1, 0, 0 FROM n", members))
+	example := o.start(s, s.Token)
+	awaitOwner := func(key string, member int) {
+		eventually(t, func() error {
+			found, err := s.api.Do(t.Context(), http.MethodGet, "/v1/passkeys/"+key, "", nil)
+			if !strings.Contains(string(found), fmt.Sprintf(`"id":%d,`, member)) || strings.Contains(string(found), `"disabled":true`) {
+				return fmt.Errorf("the passkey of member %d gives %s (%v)", member, found, err) //nolint:errorlint // it may be nil
+			}
+			return nil
+		})
+	}
+	awaitOwner(fmt.Sprintf("x%031d", members), members)
+	if log, err := s.api.Do(t.Context(), http.MethodGet, "/v1/audit-log", "", nil); err != nil || strings.Count(string(log), `"action"`) > 20 {
+		t.Errorf("the audit log has %d entries (%v)", strings.Count(string(log), `"action"`), err)
+	}
+
+	o.sql("UPDATE users SET passkey = printf('x%031d', 3 - id) WHERE id <= 2")
+	awaitOwner(fmt.Sprintf("x%031d", 1), 2)
+	awaitOwner(fmt.Sprintf("x%031d", 2), 1)
+
+	o.await("SELECT id FROM lanternhold_loaded", "[(1,)]")
+	dump := filepath.Join(t.TempDir(), "dump.db")
+	o.sql("VACUUM INTO '" + dump + "'")
+	o.sql(fmt.Sprintf("INSERT INTO users VALUES (NULL, '%s', 1, 0, 0)", passkey(members+1)))
+	awaitOwner(passkey(members+1), members+1)
+	s.announce(peer{member: members + 1, hash: id20(1), left: torrentBytes, event: "started"})
+	s.announce(peer{member: members + 1, hash: id20(1), downloaded: 1000, left: torrentBytes - 1000})
+	o.await("SELECT SUM(downloaded) FROM users", "[(1000,)]")
+	example.kill()
+	o.file = dump
+	o.sql(fmt.Sprintf("INSERT INTO users VALUES (NULL, '%s', 1, 0, 0)", passkey(7)))
+	o.start(s, s.Token).awaitLog(fmt.Sprintf("totals of member %d, whom this database has never registered", members+1))
+	o.await("SELECT SUM(downloaded) FROM users", "[(0,)]")
+}
+
+func TestTheExampleSitePaysARowThatWasAwayAndForgetsWhatARestoreLost(t *testing.T) {
+	t.Parallel()
+	const shown = "SELECT uploaded, banned FROM users JOIN lanternhold_credit USING (id)"
+	cluster := localtest.Start(t, local.Options{Cluster: quick, Nodes: 1})
+	s, o := newSite(t, &cluster.Description), ownSite{t, filepath.Join(t.TempDir(), "site.db")}
+	issued, err := api.PutToken.Call(t.Context(), s.api, &api.SiteToken{NameRef: api.NameRef{Name: "site"}, Scopes: []string{"manage", "feed"}})
+	must(t, err)
+	row := fmt.Sprintf("INSERT INTO users VALUES (1, '%s', 1, 0, 0)", passkey(1))
+	o.sql("CREATE TABLE users (id INTEGER PRIMARY KEY, passkey TEXT, enabled INTEGER, uploaded INTEGER, downloaded INTEGER)")
+	o.sql(row)
+	example := o.start(s, issued.Token)
+	s.awaitMember(1, func(m api.Member) bool { return !m.Disabled })
+	backup, connection := filepath.Join(t.TempDir(), "backup.zip"), []string{"--api", s.Nodes[0].APIURL, "--token", s.Token}
+	run(t, append([]string{"backup", backup}, connection...)...)
+
+	o.sql("DELETE FROM users")
+	run(t, append([]string{"member", "correct", "1", "--upload=1000", "--reason", "A prize"}, connection...)...)
+	run(t, append([]string{"member", "ban", "1", "--without-case", "--reason", "Rudeness"}, connection...)...)
+	o.await("SELECT upload_corrected FROM lanternhold_credit", "[(1000,)]")
+	o.sql(row)
+	o.await(shown, "[(1000, 1)]")
+
+	example.kill()
+	cluster.Stop()
+	dir := filepath.Join(t.TempDir(), "restored")
+	run(t, "restore", backup, "--dir", dir, "--nodes", "1")
+	o.start(newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description), issued.Token)
+	o.await(shown, "[(0, 0)]")
 }

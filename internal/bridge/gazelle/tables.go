@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/bridge"
 )
@@ -92,6 +93,17 @@ func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
 	})
 }
 
+// Spent implements bridge.SpentTokens.
+func (s *Site) Spent(ctx context.Context, members []uint64) ([]bridge.Token, error) {
+	ids := make([]any, len(members))
+	for i, id := range members {
+		ids[i] = id
+	}
+	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash FROM users_freeleeches f STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.ID = f.TorrentID
+		WHERE f.Expired AND f.UserID IN (?`+strings.Repeat(",?", len(ids)-1)+")",
+		func(token *bridge.Token) []any { return []any{&token.Member, bridge.Binary(token.InfoHash[:])} }, ids...)
+}
+
 // Settings implements bridge.Site.
 func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
 	rows, err := s.whitelist(ctx)
@@ -137,9 +149,28 @@ func (*Site) Written() []string {
 	return []string{"users_leech_stats", "torrents_leech_stats", "xbt_files_users", "xbt_snatched", "users_freeleeches"}
 }
 
-// ForgetCounts implements bridge.Site.
-func (*Site) ForgetCounts(tx *bridge.Tx) {
-	tx.Exec("UPDATE torrents_leech_stats SET Seeders = 0, Leechers = 0 WHERE Seeders <> 0 OR Leechers <> 0")
+// Accounts implements bridge.Site.
+func (*Site) Accounts() string { return "users_main" }
+
+// Uploads implements bridge.Site.
+func (s *Site) Uploads() bridge.Uploads {
+	return bridge.Uploads{Exists: "TRUE", Added: "created", AddedSec: s.AsTrackerMs("t.created") + " DIV 1000"}
+}
+
+// Lock implements bridge.Site.
+func (*Site) Lock(locks bridge.Locks) {
+	lock := func(table, on string) {
+		locks.Write(table, "r", " STRAIGHT_JOIN "+table+" r FORCE INDEX (PRIMARY) ON "+on)
+	}
+	if locks.ForCredit {
+		lock("users_leech_stats", "r.UserID = x.member_id")
+	}
+	lock("torrents_leech_stats", "r.TorrentID = x.torrent")
+	if locks.ForCredit {
+		lock("users_freeleeches", "r.UserID = x.member_id AND r.TorrentID = x.torrent")
+	} else {
+		lock("xbt_files_users", "r.fid = x.torrent AND r.uid = x.member_id AND r.peer_id = x.peer")
+	}
 }
 
 // Shown implements bridge.Site.
@@ -168,16 +199,20 @@ const userAgentBytesMax = 51
 // WritePeers implements bridge.Site.
 func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	bridge.Stage(tx, "lanternhold_peers", `torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), live BOOL, up BIGINT, down BIGINT,
-		lacking BIGINT, seconds INT, announces INT, at BIGINT, address VARCHAR(15), agent VARCHAR(51), refused BOOL, listens INT`, peers, func(p *bridge.PeerChange) []any {
+		lacking BIGINT, seconds INT, announces INT, at BIGINT, address VARCHAR(15), agent VARCHAR(51), refused BOOL, listens INT, from_backup BOOL`, peers, func(p *bridge.PeerChange) []any {
 		ip := ""
 		if addr := p.Addr().Addr(); addr.Is4() && addr.String() != "127.0.0.1" { // an IPv6 address would not fit
 			ip = addr.String()
 		}
 		return []any{
 			p.SiteID, p.Member, p.PeerID[:], p.Active, p.Uploaded, p.Downloaded, p.Left, max(0, p.LastAtMs-p.StartedAtMs) / 1000,
-			p.Announces, p.LastAtMs / 1000, ip, p.UserAgent[:min(len(p.UserAgent), userAgentBytesMax)], p.Refused, p.Addr().Port(),
+			p.Announces, p.LastAtMs / 1000, ip, p.UserAgent[:min(len(p.UserAgent), userAgentBytesMax)], p.Refused, p.Addr().Port(), p.FromBackup,
 		}
 	})
+	// A restored cluster's row may be older than the site's, up to which the member has been paid.
+	tx.Exec(`UPDATE lanternhold_peers p STRAIGHT_JOIN xbt_files_users x FORCE INDEX (PRIMARY) ON x.fid = p.torrent AND x.uid = p.member_id AND x.peer_id = p.peer
+		SET p.up = x.uploaded, p.down = x.downloaded, p.lacking = x.remaining, p.at = x.mtime
+		WHERE p.from_backup AND (x.mtime, x.uploaded, x.downloaded) > (p.at, p.up, p.down)`)
 	speed := func(column, now, before string) string {
 		return fmt.Sprintf("%[1]s = IF(p.at > mtime, LEAST(GREATEST(CAST(%[2]s AS DECIMAL(30)) - %[3]s, 0) DIV (p.at - mtime), 2147483647), %[1]s)", column, now, before)
 	}

@@ -41,7 +41,7 @@ func undelimited(pattern string) string {
 // prefix returns what all of the family's peer ids begin with, or nothing if that cannot be told.
 func (f *family) prefix() string {
 	const clientBytes, peerIDBytes = 3, 20 // as in -UT
-	if f.peerPattern == "" && len(f.lowestPeerID) > clientBytes && f.lowestPeerID[0] == '-' {
+	if f.peerPattern == "" && f.agentPattern != "" && len(f.lowestPeerID) > clientBytes && f.lowestPeerID[0] == '-' {
 		return f.lowestPeerID[:clientBytes]
 	}
 	rest, anchored := strings.CutPrefix(undelimited(f.peerPattern), "^")
@@ -53,12 +53,29 @@ func (f *family) prefix() string {
 	return strings.TrimSpace(prefix[:min(len(prefix), peerIDBytes)])
 }
 
+// kindred has clients whose agents one pattern may well match together, while their peer ids begin differently.
+var kindred = []struct{ agent, prefix string }{
+	{"uTorrent/3550(46000)", "-UT"}, {"uTorrentMac/1870(43000)", "-UM"}, {"uTorrentWeb/1400", "-UW"}, {"uTorrentEmbedded/3000", "-UE"},
+	{"BitTorrent/7110(46000)", "-BT"}, {"libtorrent/2.0.9.0", "-LT"}, {"rtorrent/0.9.8/0.13.8", "-lt"},
+}
+
+// otherPrefixes returns those that a family without a pattern for the peer id admits by their agent.
+func (f *family) otherPrefixes() (prefixes []string) {
+	agent, err := regexp.Compile(undelimited(f.agentPattern))
+	for _, client := range kindred {
+		if f.peerPattern == "" && err == nil && agent.MatchString(client.agent) {
+			prefixes = append(prefixes, client.prefix)
+		}
+	}
+	return prefixes
+}
+
 // prefixesOf returns the tracker's list. That is empty, and allows every client, if some families have no prefix.
 func prefixesOf(families []family) (allowed, without []string) {
 	allowed = []string{}
 	for i := range families {
 		if prefix := families[i].prefix(); prefix != "" {
-			allowed = append(allowed, prefix)
+			allowed = append(append(allowed, prefix), families[i].otherPrefixes()...)
 		} else {
 			without = append(without, families[i].name)
 		}

@@ -16,6 +16,8 @@ import (
 type layout struct {
 	// These join a staged table x to the rows p of peers, h of snatched and r of hit_and_runs. Each follows the kind of join.
 	peers, snatched, hitAndRuns string
+	// swarms joins it to all the rows p of its torrent.
+	swarms string
 	// columns has those, as table.column, that releases of 1.9 have added.
 	columns []string
 	clients recognizer
@@ -35,6 +37,9 @@ func (l *layout) ifHas(column, part string) string {
 	return ""
 }
 
+// isEarlyRelease reports whether the site is of 1.9.0 to 1.9.6, whose rule for hit-and-runs differs.
+func (l *layout) isEarlyRelease() bool { return !slices.Contains(l.columns, noSeederColumn) }
+
 func readLayout(ctx context.Context, db bridge.Querier) (*layout, error) {
 	// The keys' names depend on the release with which the site began.
 	type key struct{ name, columns string }
@@ -52,6 +57,7 @@ func readLayout(ctx context.Context, db bridge.Querier) (*layout, error) {
 	}
 	l := &layout{
 		peers:      join("peers", "p", "peer_id,torrent,userid", "p.torrent = x.torrent AND p.peer_id = x.peer AND p.userid = x.member_id"),
+		swarms:     join("peers", "p", "peer_id,torrent,userid", "p.torrent = x.torrent"),
 		snatched:   join("snatched", "h", "torrentid,userid", "h.torrentid = x.torrent AND h.userid = x.member_id"),
 		hitAndRuns: join("hit_and_runs", "r", "torrent_id,uid", "r.uid = x.member_id AND r.torrent_id = x.torrent"),
 	}
@@ -109,10 +115,14 @@ const (
 	outer      = " LEFT JOIN"
 )
 
-// lock takes at once the locks that a page will need. With the shared ones that its joins take, a write of the site that
-// came in between would end in a deadlock. Members come first, as in a page of credit.
-func (w *writer) lock(staged string, more ...string) {
-	for _, rows := range append([]string{usersOf, torrentsOf, inner + w.snatched}, more...) {
-		w.Exec("SELECT COUNT(*) FROM " + staged + " x" + rows + " FOR UPDATE")
+// Lock implements bridge.Site.
+func (s *Site) Lock(locks bridge.Locks) {
+	w := s.beginWriting(locks.Tx)
+	locks.Write("users", "u", usersOf)
+	locks.Write("torrents", "t", torrentsOf)
+	locks.Write("snatched", "h", inner+w.snatched)
+	locks.Write("hit_and_runs", "r", inner+w.hitAndRuns)
+	if !locks.ForCredit {
+		locks.Write("peers", "p", inner+w.peers)
 	}
 }

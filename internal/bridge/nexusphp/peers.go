@@ -49,12 +49,12 @@ func placed(peers []bridge.PeerChange) []stagedPeer {
 	return rows
 }
 
-// stagePeers leaves the columns was_* for what the site's row had, if the peer has one.
+// stagePeers leaves the columns from was_at on for what the site's row had, if the peer has one.
 func (s *Site) stagePeers(w *writer, peers []bridge.PeerChange) {
 	bridge.Stage(w.Tx, "lanternhold_peers", `member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, peer BINARY(20), live BOOL, at BIGINT, wall DATETIME, began DATETIME,
 		announces INT, from_backup BOOL, address VARCHAR(64), address4 VARCHAR(64), address6 VARCHAR(64), listens INT, client VARCHAR(60), family INT,
 		up BIGINT, down BIGINT, lacking BIGINT, is_first BOOL, is_final BOOL, last_of_pair BOOL, last_of_member BOOL,
-		was_at DATETIME, was_seeder BOOL, was_down BIGINT UNSIGNED, gap INT`, placed(peers), func(p *stagedPeer) []any {
+		was_at DATETIME, was_seeder BOOL, was_down BIGINT UNSIGNED, gap INT, seeded_here BOOL, since_change BIGINT, shift INT`, placed(peers), func(p *stagedPeer) []any {
 		var address, address4, address6 string
 		for i, endpoint := range p.Addrs {
 			text := endpoint.Addr().String()
@@ -67,6 +67,7 @@ func (s *Site) stagePeers(w *writer, peers []bridge.PeerChange) {
 				address6 = text
 			}
 		}
+		sinceChangeSec, shiftSec := s.lastChangeOfClocks(p.LastAtMs)
 		family := 0
 		if p.lastOfMember {
 			family = w.clients.familyOf(p.PeerChange)
@@ -74,7 +75,7 @@ func (s *Site) stagePeers(w *writer, peers []bridge.PeerChange) {
 		return []any{
 			p.Member, p.SiteID, p.PeerID[:], p.Active, p.LastAtMs / 1000, s.wall(p.LastAtMs), s.wall(cmp.Or(p.StartedAtMs, p.LastAtMs)),
 			p.Announces, p.FromBackup, address, address4, address6, p.Addr().Port(), fmt.Sprintf("%.*s", agentRunesMax, p.UserAgent), family,
-			p.Uploaded, p.Downloaded, p.Left, p.first, p.final, p.lastOfPair, p.lastOfMember, nil, nil, nil, 0,
+			p.Uploaded, p.Downloaded, p.Left, p.first, p.final, p.lastOfPair, p.lastOfMember, nil, nil, nil, 0, false, sinceChangeSec, shiftSec,
 		}
 	})
 }
@@ -83,11 +84,12 @@ func (s *Site) stagePeers(w *writer, peers []bridge.PeerChange) {
 func (s *Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	w := s.beginWriting(tx)
 	s.stagePeers(w, peers)
-	w.lock("lanternhold_peers", inner+w.peers)
-	const gap = "TIMESTAMPDIFF(SECOND, p.last_action, x.wall)"
+	const byWall = "TIMESTAMPDIFF(SECOND, p.last_action, x.wall)"
+	const gap = "(" + byWall + " - IF(" + byWall + " BETWEEN 0 AND x.since_change, 0, x.shift))"
 	w.Exec("UPDATE lanternhold_peers x"+inner+w.peers+" SET x.was_at = p.last_action, x.was_seeder = p.seeder = 'yes', x.was_down = p.downloaded, "+
-		"x.gap = IF("+gap+" BETWEEN 0 AND ? - 1, "+gap+", 0) WHERE x.is_first AND x.announces > 0", bridge.GapSecMax)
+		"x.seeded_here = p.seeder = 'yes' AND BINARY p.ip = BINARY x.address, x.gap = IF("+gap+" BETWEEN 0 AND ? - 1, "+gap+", 0) WHERE x.is_first AND x.announces > 0", bridge.GapSecMax)
 	w.writePeerRows()
+	w.limitSeeders()
 	w.writeSnatchedTimes()
 	// The site hides a torrent whose last_action is old, and may delete it. Like its own tracker, this moves that only with the counts.
 	w.Exec(`UPDATE (SELECT torrent, MAX(wall) AS wall FROM lanternhold_peers WHERE announces > 0
@@ -98,7 +100,7 @@ func (s *Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 		w.ifHas(lastAnnounceColumn, " AND x.wall >= COALESCE(u.last_announce_at, x.wall)"))
 	// An announce that brings download is tested with its transfer.
 	w.openHitAndRuns(`(SELECT member_id, torrent, MAX(wall) AS wall, 0 AS uncounted FROM lanternhold_peers
-		WHERE announces > 0 AND lacking > 0 AND IF(was_at IS NULL, announces = 1, was_down = down AND (live OR gap > 0)) GROUP BY member_id, torrent)`)
+		WHERE announces > 0 AND lacking > 0 AND IF(was_at IS NULL, announces = 1, was_down = down AND (live OR gap > 0)) GROUP BY member_id, torrent)`, "TRUE")
 	w.noteAnnounced(false, "SELECT member_id AS id, MAX(at) AS at FROM lanternhold_peers WHERE announces > 0 GROUP BY member_id")
 	w.noteAnnounced(true, "SELECT torrent AS id, MAX(at) AS at FROM lanternhold_peers WHERE announces > 0 GROUP BY torrent")
 }
@@ -125,7 +127,8 @@ func (w *writer) writeSnatchedTimes() {
 		SUM(IF(was_seeder, 0, gap)) AS leeched, SUM(IF(lacking > 0, gap, 0)) AS waited FROM lanternhold_peers WHERE gap > 0 GROUP BY member_id, torrent)`
 	bridge.EstimateSeedTimes(w.Tx, inner+w.snatched, func() {
 		w.Exec("UPDATE " + gaps + " x" + torrentsOf + bridge.SeededOf + inner + w.snatched + ` SET h.leechtime = h.leechtime + x.leeched,
-			h.seedtime = h.seedtime + IF(x.at > s.through, LEAST(x.seeded, GREATEST(COALESCE(TIMESTAMPDIFF(SECOND, h.last_action, x.wall), x.seeded), 0)), 0)` +
+			h.seedtime = h.seedtime + IF(x.at > s.through, GREATEST(LEAST(x.seeded, COALESCE(TIMESTAMPDIFF(SECOND, h.last_action, x.wall), x.seeded)) - ` +
+			bridge.WithheldSec + ", 0), 0)" +
 			w.ifHas(noSeederColumn, ", h.leech_time_no_seeder = h.leech_time_no_seeder + IF(t.seeders = 0, x.waited, 0)"))
 	})
 	// A row without a port has only been made so far, perhaps by a transfer.
@@ -133,8 +136,10 @@ func (w *writer) writeSnatchedTimes() {
 		h.port = IF(h.port = 0, x.listens, h.port) WHERE x.last_of_pair AND (h.port = 0 OR x.wall >= COALESCE(h.last_action, x.wall))`)
 }
 
-// WriteCounts implements bridge.Site.
+// WriteCounts implements bridge.Site. The site hides a torrent without seeders, and relies on its tracker to show it again.
 func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 	bridge.StageCounts(tx, swarms)
-	tx.Exec("UPDATE lanternhold_counts x" + torrentsOf + " SET t.seeders = x.seeders, t.leechers = x.leechers")
+	tx.Exec("UPDATE lanternhold_counts x" + torrentsOf + " SET t.visible = 'yes' WHERE t.seeders = 0 AND x.seeders > 0")
+	tx.Exec("UPDATE lanternhold_counts x" + torrentsOf + ` SET t.leechers = x.leechers,
+		t.seeders = GREATEST(x.seeders - (SELECT COUNT(*) FROM lanternhold_surplus s WHERE s.torrent = x.torrent), LEAST(x.seeders, 1))`)
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 
 	"github.com/lanternhold/lanternhold/internal/bridge"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // Site implements bridge.Site.
@@ -103,6 +104,18 @@ var errRedisURL = errors.New("redis: must be written as redis://:password@host:6
 // wall spells a time as the site stores it.
 func (s *Site) wall(atMs int64) string { return time.UnixMilli(atMs).In(s.zone).Format(time.DateTime) }
 
+// lastChangeOfClocks returns how long before a time the site's clocks were last set, as for summer time, and how far ahead.
+func (s *Site) lastChangeOfClocks(atMs int64) (agoSec int64, shiftSec int) {
+	at := time.UnixMilli(atMs).In(s.zone)
+	changed, _ := at.ZoneBounds()
+	if changed.IsZero() || at.Sub(changed) > bridge.GapSecMax*time.Second {
+		return 0, 0
+	}
+	_, now := at.Zone()
+	_, before := changed.Add(-time.Second).Zone()
+	return at.Unix() - changed.Unix(), now - before
+}
+
 // LearnZone implements bridge.Site. The zone is known from the start.
 func (*Site) LearnZone(context.Context) error { return nil }
 
@@ -112,5 +125,11 @@ func (s *Site) Work(ctx context.Context) {
 	defer jobs.Wait()
 	jobs.Go(func() { s.FollowNewest(ctx) })
 	jobs.Go(func() { s.followEvents(ctx) })
+	jobs.Go(func() {
+		for err := s.limitEarlierSeeders(ctx); err != nil && ctx.Err() == nil; err = s.limitEarlierSeeders(ctx) {
+			s.Warn(ctx, "the site's seeders could not be checked against its limits; trying again", err)
+			sleep.For(ctx, s.ReconcileEvery)
+		}
+	})
 	s.fillBatches(ctx)
 }

@@ -58,9 +58,16 @@ func TestAFamilysPrefixAllowsEveryPeerIDThatItsPatternDoes(t *testing.T) {
 		`/^-qB4([0-9])([0-9])/`: "-qB4", `#^-lt([0-9A-Z]){4}-#`: "-lt", `/^-(TR|DE)3/`: "-", `/^A2\-1?/`: "A2-", ``: "-UT",
 		`/-TR4/`: "", `/^tr/i`: "", `/^-TR|^-DE/`: "", `/^-(?=TR)/`: "", `/`: "",
 	} {
-		if got := new(family{peerPattern: pattern, lowestPeerID: "-UT355W-"}).prefix(); got != want {
+		if got := new(family{peerPattern: pattern, lowestPeerID: "-UT355W-", agentPattern: "/^uTorrent/"}).prefix(); got != want {
 			t.Errorf("%s gives %q, and not %q", pattern, got, want)
 		}
+	}
+	byAgent := []family{{lowestPeerID: "-UT355W-", agentPattern: "/^uTorrent/"}, {lowestPeerID: "-TR4000-"}}
+	if allowed, _ := prefixesOf(byAgent[:1]); !slices.Equal(allowed, []string{"-UE", "-UM", "-UT", "-UW"}) {
+		t.Errorf("a family that goes by the agent allows %q", allowed)
+	}
+	if allowed, _ := prefixesOf(byAgent); len(allowed) > 0 {
+		t.Errorf("a family without any pattern allows only %q", allowed)
 	}
 	families := []family{{id: 1, peerPattern: "/^-TR4/", agentPattern: "/^Transmission/"}, {id: 2, peerPattern: "/^-TR4/"}, {id: 3, name: "any", agentPattern: "/^x/i"}}
 	if allowed, _ := prefixesOf(families[:2]); !slices.Equal(allowed, []string{"-TR4"}) {

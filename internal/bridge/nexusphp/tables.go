@@ -96,12 +96,13 @@ func (*Site) Tokens(context.Context) ([]bridge.Token, error) { return nil, nil }
 
 // LivePeers implements bridge.Site.
 func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error) error {
-	query := fmt.Sprintf("SELECT p.userid, t.info_hash, p.peer_id, p.ip, p.port, %s, %s, %s FROM peers p STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = p.torrent",
+	query := fmt.Sprintf("SELECT p.userid, t.info_hash, p.peer_id, p.ip, p.port, %s, %s, %s, (p.ipv4 <> '' AND p.ipv6 <> '') IS TRUE "+
+		"FROM peers p STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = p.torrent",
 		bridge.Sum("p.uploaded", "0"), bridge.Sum("p.downloaded", "0"), bridge.Sum("p.to_go", "0"))
 	return bridge.Each(ctx, s.DB, query, func(rows *sql.Rows) error {
 		var p bridge.LivePeer
 		var ip string
-		if err := rows.Scan(&p.Member, bridge.Binary(p.InfoHash[:]), bridge.Binary(p.PeerID[:]), &ip, &p.Port, &p.Uploaded, &p.Downloaded, &p.Left); err != nil {
+		if err := rows.Scan(&p.Member, bridge.Binary(p.InfoHash[:]), bridge.Binary(p.PeerID[:]), &ip, &p.Port, &p.Uploaded, &p.Downloaded, &p.Left, &p.TwoFamilies); err != nil {
 			return err
 		}
 		p.IP = bridge.ParseAddr(ip)
@@ -122,14 +123,19 @@ func (*Site) Written() []string {
 	return []string{"users", "torrents", "peers", "snatched", "hit_and_runs"}
 }
 
-// ForgetCounts implements bridge.Site.
-func (*Site) ForgetCounts(tx *bridge.Tx) {
-	tx.Exec("UPDATE torrents SET seeders = 0, leechers = 0 WHERE seeders <> 0 OR leechers <> 0")
+// Accounts implements bridge.Site.
+func (*Site) Accounts() string { return "users" }
+
+// Uploads implements bridge.Site.
+func (s *Site) Uploads() bridge.Uploads {
+	now := s.API.Now()
+	return bridge.Uploads{Exists: "TRUE", Added: "added", AddedSec: fmt.Sprintf("%d + TIMESTAMPDIFF(SECOND, '%s', t.added)", now.Unix(), s.wall(now.UnixMilli()))}
 }
 
 // Shown implements bridge.Site.
 func (*Site) Shown() (peers, torrents string) {
-	return "SELECT torrent, userid AS member_id, peer_id AS peer FROM peers", "SELECT id AS torrent FROM torrents WHERE seeders <> 0 OR leechers <> 0"
+	return "SELECT torrent, userid AS member_id, peer_id AS peer FROM peers UNION ALL SELECT * FROM lanternhold_surplus",
+		"SELECT id AS torrent FROM torrents WHERE seeders <> 0 OR leechers <> 0"
 }
 
 // EndedSince implements bridge.Site. A peer's end deletes its row.

@@ -12,25 +12,36 @@ const known = " STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_i
 // immune is whether the site's own announce would spare that member hit-and-run warnings.
 const immune = "(u.is_donor OR COALESCE(g.is_immune, 0))"
 
-// lockRows takes at once the locks that the counts and the history will need. With the shared ones that the joins and
-// foreign keys take, a write of the site that came in between would end in a deadlock. Members come first, as in a page of credit.
-func lockRows(tx *bridge.Tx, staged string) {
-	tx.Exec("SELECT COUNT(*) FROM " + staged + " x STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id LOCK IN SHARE MODE")
-	tx.Exec("SELECT COUNT(*) FROM " + staged + " x STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent FOR UPDATE")
-	tx.Exec("SELECT COUNT(*) FROM " + staged + " x" + historyOf + " FOR UPDATE")
+// Lock implements bridge.Site. The foreign keys of a page of peers take shared locks on members.
+func (*Site) Lock(locks bridge.Locks) {
+	const usersOf = " STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id"
+	if locks.ForCredit {
+		locks.Write("users", "u", usersOf)
+	} else {
+		locks.Read("users", "u", usersOf)
+	}
+	locks.Write("torrents", "t", " STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent")
+	locks.Write("history", "h", historyOf)
+	if !locks.ForCredit {
+		locks.Write("peers", "p", " STRAIGHT_JOIN peers p FORCE INDEX (PRIMARY) ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer")
+	}
 }
 
 // WritePeers implements bridge.Site.
 func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	bridge.Stage(tx, "lanternhold_peers", `member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, peer BINARY(20), address VARBINARY(16), listens INT,
-		client VARCHAR(64), up BIGINT, down BIGINT, lacking BIGINT, live BOOL, any_live BOOL, any_seeding BOOL, announces INT, at BIGINT, refused BOOL`,
+		client VARCHAR(64), up BIGINT, down BIGINT, lacking BIGINT, live BOOL, any_live BOOL, any_seeding BOOL, announces INT, at BIGINT, refused BOOL, from_backup BOOL`,
 		peers, func(p *bridge.PeerChange) []any {
 			return []any{
 				p.Member, p.SiteID, p.PeerID[:], append([]byte{}, p.Addr().Addr().AsSlice()...), p.Addr().Port(), p.UserAgent, p.Uploaded, p.Downloaded, p.Left,
-				p.Active, p.MemberActive, p.MemberSeeding, p.Announces, p.LastAtMs / 1000, p.Refused,
+				p.Active, p.MemberActive, p.MemberSeeding, p.Announces, p.LastAtMs / 1000, p.Refused, p.FromBackup,
 			}
 		})
-	lockRows(tx, "lanternhold_peers")
+	// A restored cluster's row may be older than the site's, up to which the member has been paid.
+	ageSec := secondsSince("p.updated_at", "x.at")
+	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN peers p FORCE INDEX (PRIMARY) ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer
+		SET x.up = p.uploaded, x.down = p.downloaded, x.lacking = p.left, x.at = x.at - ` + ageSec + `
+		WHERE x.from_backup AND (0, p.uploaded, p.downloaded) > (` + ageSec + ", x.up, x.down)")
 	const announced = " WHERE x.announces > 0 ORDER BY x.n"
 	at := timestamp("x.at")
 	tx.Exec("INSERT INTO peers (user_id, torrent_id, peer_id, ip, port, agent, uploaded, downloaded, `left`, seeder, active, visible, created_at, updated_at)" + `
@@ -83,7 +94,6 @@ func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 // that is released later would put off a hit-and-run warning.
 func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	bridge.StageTransfers(tx, transfers)
-	lockRows(tx, "lanternhold_transfers")
 	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at,
 			uploaded, actual_uploaded, downloaded, actual_downloaded, completed_at)
 		SELECT x.member_id, x.torrent, '', 0, 0, 0, 0, ` + immune + ", " + timestamp("x.at") + ", " + timestamp("x.at") + `,

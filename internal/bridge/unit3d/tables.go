@@ -190,9 +190,12 @@ func (*Site) Totals() (table, key string) { return "users", "id" }
 // Written implements bridge.Site.
 func (*Site) Written() []string { return []string{"users", "torrents", "peers", "history"} }
 
-// ForgetCounts implements bridge.Site.
-func (*Site) ForgetCounts(tx *bridge.Tx) {
-	tx.Exec("UPDATE torrents SET seeders = 0, leechers = 0, updated_at = " + now() + " WHERE seeders <> 0 OR leechers <> 0")
+// Accounts implements bridge.Site.
+func (*Site) Accounts() string { return "users" }
+
+// Uploads implements bridge.Site.
+func (*Site) Uploads() bridge.Uploads {
+	return bridge.Uploads{Exists: "t.deleted_at IS NULL", Added: "created_at", AddedSec: "-" + secondsSince("t.created_at", "0")}
 }
 
 // Shown implements bridge.Site.

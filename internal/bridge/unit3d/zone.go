@@ -18,6 +18,7 @@ const (
 	zoneStep = 15 * time.Minute
 	// The zones lie between these.
 	westernmost, easternmost = -12 * time.Hour, 14 * time.Hour
+	summerTime               = time.Hour
 	// justStopped is chosen, as how long before the move the old tracker may have written its last row.
 	justStopped = 30 * time.Minute
 
@@ -87,18 +88,61 @@ func likeliestOffset(lead, database time.Duration) time.Duration {
 	return 0
 }
 
-// Work implements bridge.Site. It follows the site's zone, also into summer time: a stamp that is new since the last look is of the present.
+// visits is one look at the last_action of the members that have lately been at the site's pages, as if that were UTC's.
+type visits struct {
+	at       time.Time
+	byMember map[uint64]time.Time
+	newest   time.Time
+}
+
+func (s *Site) readVisits(ctx context.Context) (visits, error) {
+	v := visits{at: time.Now(), byMember: map[uint64]time.Time{}}
+	if has, err := s.HasColumn(ctx, "users", "last_action"); !has {
+		return v, err
+	}
+	const at = epoch + " + INTERVAL ? SECOND"
+	err := bridge.Each(ctx, s.DB, "SELECT id, TIMESTAMPDIFF(SECOND, "+epoch+", last_action) FROM users WHERE last_action BETWEEN "+at+" AND "+at, func(rows *sql.Rows) error {
+		var id uint64
+		var seconds int64
+		err := rows.Scan(&id, &seconds)
+		if v.byMember[id] = time.Unix(seconds, 0); v.byMember[id].After(v.newest) {
+			v.newest = v.byMember[id]
+		}
+		return err
+	}, v.at.Add(westernmost-zoneStep/2).Unix(), v.at.Add(easternmost+zoneStep/2).Unix())
+	return v, err
+}
+
+// offsetSince takes a stamp that is new since an earlier look for one of the present. When summer time ends that is not
+// the newest. It must then fit a zone closely, since a table that is put back has changed stamps too.
+func (v *visits) offsetSince(earlier *visits) (offset time.Duration, found bool) {
+	apart := v.at.Sub(earlier.at)
+	if apart >= zoneStep/3 {
+		return 0, false
+	}
+	if v.newest.After(earlier.newest) {
+		return v.newest.Sub(v.at).Round(zoneStep), true
+	}
+	var changed time.Time
+	for id, stamp := range v.byMember {
+		if was, seen := earlier.byMember[id]; seen && !was.Equal(stamp) && stamp.After(changed) {
+			changed = stamp
+		}
+	}
+	lead := changed.Sub(v.at)
+	offset = lead.Round(zoneStep)
+	return offset, !changed.IsZero() && earlier.newest.Sub(changed) <= summerTime && (lead-offset).Abs() < apart+time.Minute
+}
+
+// Work implements bridge.Site. It follows the site's zone, also into summer time and out of it.
 func (s *Site) Work(ctx context.Context) {
-	var last, lookedAt time.Time
-	for {
-		began := time.Now()
-		acted, err := s.lastAction(ctx)
+	for last := new(visits); ; {
+		now, err := s.readVisits(ctx)
 		if err == nil {
-			offset := time.Until(acted).Round(zoneStep)
-			if acted.After(last) && time.Since(lookedAt) < zoneStep/3 && offset >= westernmost {
+			if offset, found := now.offsetSince(last); found {
 				err = s.SetSiteOffset(ctx, offset)
 			}
-			last, lookedAt = acted, began
+			last = &now
 		}
 		s.Warn(ctx, "the site's clock could not be followed", err)
 		if !sleep.For(ctx, min(s.ReconcileEvery, time.Minute)) {

@@ -1,0 +1,13 @@
+# After a restore, paid upload that was lost swallows new upload
+
+**Found by** the second tester of clients and connectors.
+
+**How it showed.** A member was paid 12 MiB that a restore lost, and then 8 MiB on another torrent never reached its total.
+
+**Cause.** The bridge kept one highest total for each member.
+
+**Fix.** It also keeps each member's total as of its last transfer, and raises that by what the totals by torrent show to be new. The site gets the higher of the two. The rise is never more than the transfer's own, and the figure falls back to the ledger's whenever the totals by torrent have begun anew, so nothing is paid twice.
+
+**Cost.** One more row is read and written for each member of a page. New upload on the very torrent whose upload was lost is still taken for a recount, and so is any in `examples/own_site.py`, which reads no transfers. Download keeps its one highest total, since a download across a restore is free.
+
+**Tests.** `TestUploadThatARestoreLostSwallowsNoneOnAnotherTorrent`.
