@@ -140,7 +140,13 @@ func TestATokenOutlastsItsTorrentAndItsMembersAccount(t *testing.T) {
 	b.moveIn()
 	download := func(bytes int64) {
 		for member := 1; member <= 3; member++ {
-			get(t.Context(), b.Nodes[0].AnnounceURL+peer{member: member, hash: id20(member), downloaded: bytes, left: torrentBytes - bytes}.target())
+			target := peer{member: member, hash: id20(member), downloaded: bytes, left: torrentBytes - bytes}.target()
+			eventually(t, func() error { // a refusal counts too, but a busy node's "try again" does not
+				if status, body := get(t.Context(), b.Nodes[0].AnnounceURL+target); status != http.StatusOK {
+					return fmt.Errorf("%d %s", status, body)
+				}
+				return nil
+			})
 		}
 	}
 	download(0)
