@@ -5,8 +5,10 @@ package endtoend_test
 import (
 	"flag"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,7 +121,10 @@ func TestASiteOfTheLastReleaseUpgradesWithNothingLostOrDoubled(t *testing.T) {
 		}
 		return err
 	})
-	bridge := startProcess(t, append([]string{*releasedBinary}, slices.DeleteFunc(b.bridgeArgs(), func(arg string) bool { return arg == chooseConvict })...)...)
+	help, err := exec.CommandContext(t.Context(), *releasedBinary, "bridge", b.name, "--help").Output()
+	must(t, err)
+	unknown := func(arg string) bool { return arg == chooseConvict && !strings.Contains(string(help), "--enforcement") }
+	bridge := startProcess(t, append([]string{*releasedBinary}, slices.DeleteFunc(b.bridgeArgs(), unknown)...)...)
 	b.awaitMoveIn()
 	b.download(1, 1, 0)
 	b.download(1, 2, 0)
