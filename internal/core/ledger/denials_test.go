@@ -285,3 +285,20 @@ func TestAnExcuseThatIsWithdrawnAndRenewedAfterAReleasePaysNoOtherBytes(t *testi
 	}
 	f.wantReplay()
 }
+
+func TestARevocationUnderObservePaysItsBytesUnderTheOtherStagesToo(t *testing.T) {
+	f := startWithTransfers(t)
+	f.revise(func(p *model.Policy) { p.Enforcement = model.EnforceObserve })
+	f.deliverClaim(&deniedClaim{torrent: 1, bytes: 4 * mebibyte, denied: 3 * mebibyte, host: 1})
+	f.revoke(1)
+	var underHold Restaged
+	history := f.wholeHistory()
+	for _, step := range history.Steps {
+		if err := underHold.Take(step, history.Policies, model.EnforceHold); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := underHold.Withheld(); got != mebibyte {
+		t.Errorf("under hold, %d bytes would be withheld", got)
+	}
+}
