@@ -135,11 +135,7 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 		if err != nil {
 			return feed, err
 		}
-		pages, delay, err := fromServing(c.Layout.MemberGroups(), func(group fsm.Group) (shardPage, error) {
-			lag := c.Outboxes.state(group)
-			page, err := ledger.ReadFeed.Call(c.Cluster, group, &cursor.shards[group.Index()])
-			return shardPage{page, lag}, err
-		})
+		pages, delay, err := c.readTotals(cursor.shards)
 		if err != nil {
 			return feed, err
 		}
@@ -170,6 +166,20 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 		return feed, err
 	}, in(streamRoom))
 
+func (c call) readTotals(cursors []ledger.FeedCursor) ([]*shardPage, Delay, error) {
+	position := func(group fsm.Group) uint64 {
+		return min(cursors[group.Index()].Accounts, cursors[group.Index()].Events)
+	}
+	read := func(group fsm.Group) (shardPage, int, error) {
+		lag := c.Outboxes.state(group)
+		page, err := ledger.ReadFeed.Call(c.Cluster, group, &cursors[group.Index()])
+		return shardPage{page, lag}, len(page.Accounts) + len(page.Activity) + len(page.Outages), err
+	}
+	return inTurns(c.Layout.MemberGroups(), position, read, func(group fsm.Group) shardPage {
+		return shardPage{ledger.FeedPage{Next: cursors[group.Index()], More: true}, c.Outboxes.state(group)}
+	})
+}
+
 // transferPage is one shard's transfers. failure is that of completing them, which delays them alone.
 type transferPage struct {
 	ledger.TransferPage
@@ -189,11 +199,16 @@ func (c call) readTransfers(shard fsm.Group, after ledger.TransferCursor) (page 
 
 // addTransfers moves the cursors on, of the shards that gave their totals.
 func (c call) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, totals []*shardPage) error {
-	pages, delay, err := fromServing(c.Layout.MemberGroups(), func(group fsm.Group) (transferPage, error) {
+	position := func(group fsm.Group) uint64 { return uint64(cursors[group.Index()]) }
+	read := func(group fsm.Group) (transferPage, int, error) {
 		if totals[group.Index()] == nil {
-			return transferPage{}, fsm.ErrUnavailable
+			return transferPage{}, 0, fsm.ErrUnavailable
 		}
-		return c.readTransfers(group, cursors[group.Index()])
+		page, err := c.readTransfers(group, cursors[group.Index()])
+		return page, len(page.Transfers), err
+	}
+	pages, delay, err := inTurns(c.Layout.MemberGroups(), position, read, func(group fsm.Group) transferPage {
+		return transferPage{TransferPage: ledger.TransferPage{Next: cursors[group.Index()], More: true}}
 	})
 	if err != nil {
 		return err
