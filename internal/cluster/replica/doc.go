@@ -51,6 +51,7 @@
 //   - Unanswered requests on a node, for announces, other commands, queries and barriers each: 32,768
 //     a group, and 64 MiB in all; try again.
 //   - A leader's commands that are not yet applied: 4 MiB for announces, 64 MiB for others; try again.
+//     While its Machine is behind, also what that applies in 1 s, or 8 s for others; announces wait at their node.
 //   - A leader's unanswered reads: 4,096 batches or 32 MiB; try again.
 //   - Bytes waiting for a link whose last half second is unacknowledged (Linux): 32 KiB; announces
 //     wait, and fail after 4 s; all else is sent.

@@ -35,6 +35,8 @@ type proposal struct {
 	position
 	bytes   int
 	callers []caller
+	// handedAt is when it was given to the Machine.
+	handedAt time.Duration
 }
 
 // leadership is a replica's state for one term as leader.
@@ -46,6 +48,7 @@ type leadership struct {
 	callers      []caller
 	proposals    []proposal // in log order, until they commit
 	backlogBytes int
+	pace         applyPace
 	reads        reads
 	// owed is the end that the log had at owedAt, which follows whenever that is committed.
 	owed   uint64
@@ -130,6 +133,10 @@ func (h *Host) serve(c caller, in *request) {
 	if in.Kind == Bulk && c.node != h.config.Self && (r.quorumCongested() || h.congested(c.node)) {
 		return // The caller tries again after resendAfter, which is the pause that the links need.
 	}
+	if in.Kind == Bulk && r.lead.backlogBytes > r.lead.pace.bytesIn(bulkBacklogTimeMax) {
+		h.respond(c, response{Outcome: tryAgain}) // They wait at their node, whose gate knows which announces to shed.
+		return
+	}
 	var taken bool
 	if in.Kind == Query || in.Kind == Barrier {
 		taken = r.queueRead(c, in)
@@ -145,7 +152,7 @@ func (h *Host) serve(c caller, in *request) {
 // pack adds a batch of commands to the next entry, if there is room.
 func (r *replica) pack(c caller, in *request) bool {
 	lead := r.lead
-	limit := backlogBytesMax
+	limit := min(backlogBytesMax, lead.pace.bytesIn(backlogTimeMax))
 	if in.Kind == Bulk {
 		limit = bulkBacklogBytesMax
 	}
@@ -211,7 +218,7 @@ func (r *replica) propose() {
 func (r *replica) claimProposal() (p proposal) {
 	if lead := r.lead; lead != nil && len(lead.proposals) > 0 && lead.proposals[0].position == r.handed.position {
 		p, lead.proposals[0] = lead.proposals[0], p
-		lead.proposals = lead.proposals[1:]
+		lead.proposals, p.handedAt = lead.proposals[1:], r.host.awake
 	}
 	return p
 }
@@ -220,6 +227,7 @@ func (r *replica) claimProposal() (p proposal) {
 func (h *Host) answerProposal(lead *leadership, p *proposal) {
 	if len(p.callers) > 0 {
 		lead.backlogBytes -= p.bytes
+		lead.pace.note(p.bytes, lead.backlogBytes, p.handedAt, h.awake)
 	}
 	for _, c := range p.callers {
 		h.counters[commandsServed] += uint64(c.count)
