@@ -104,6 +104,7 @@ type Server struct {
 
 	ports
 	gate        *admit.Gate
+	surplus     admit.Surplus
 	scrapes     *admit.Gate
 	limits      *limit.Members
 	fresh       freshness
@@ -178,6 +179,7 @@ func (s *Server) keepTime(ctx context.Context) {
 		case <-ticker.C:
 			s.fresh.pulse(time.Now())
 			s.fresh.follow(s.directory.Policy())
+			s.gate.SetStarved(s.surplus.Lasts(time.Now()))
 			s.gate.Adapt()
 		}
 	}

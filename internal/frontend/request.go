@@ -96,7 +96,7 @@ func (s *Server) serve(x *port.Exchange) {
 	case distrusted:
 		s.reportProxyFault(proxyDistrusted, x.Via.Addr)
 		r.tryAgain(outcomeUnavailable)
-	case x.Surplus && !admit.IsFinal(r.announce.Event):
+	case s.surplus.Refuses(r.announce.Event, x.Surplus, x.Arrived):
 		r.tryAgain(outcomeShed)
 	case x.Arrived.Add(-x.Delay).After(r.expiresAt):
 		r.tryAgain(outcomeTooOld)

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 )
 
-func TestOnlyFinalEventsOfASurplusAreServed(t *testing.T) {
+func TestOnlyEventsOfASurplusAreServed(t *testing.T) {
 	f := start(t)
 	full, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, func(x *port.Exchange) {
 		x.Surplus = true
@@ -25,7 +25,7 @@ func TestOnlyFinalEventsOfASurplusAreServed(t *testing.T) {
 		{announce, http.StatusServiceUnavailable},
 		{announce + "&event=completed", http.StatusOK},
 		{"/scrape/" + passkey + "?info_hash=" + hashA, http.StatusServiceUnavailable},
-		{announce + "&event=started", http.StatusServiceUnavailable},
+		{announce + "&event=started", http.StatusOK},
 		{announce + "&event=stopped", http.StatusOK},
 	} {
 		before := f.submitted.Load()

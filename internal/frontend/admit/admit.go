@@ -58,6 +58,7 @@ type Gate struct {
 	waits, waited atomic.Int64
 	travel        atomic.Int64 // how much of a wait is due to distance
 	syncs         atomic.Int64 // and how much to slow disks
+	starved       atomic.Bool
 	// behind is whether the last acknowledgements that Adapt saw were slow. A starved
 	// node sends them in bursts, and the silence between two is no lost leader.
 	behind bool
@@ -100,6 +101,10 @@ func (g *Gate) SetSyncTime(took time.Duration) {
 	g.syncs.Store(syncsPerAnnounce * int64(min(max(0, took-usualSync), syncMax)))
 }
 
+// SetStarved tells the gate whether this node's cores are full. Silence is then no sign of health. Otherwise it
+// may be an uneven route, behind which a small pool would shed for nothing.
+func (g *Gate) SetStarved(starved bool) { g.starved.Store(starved) }
+
 // Adapt resizes the pool. One goroutine calls it about ten times a second, so it
 // takes half a second of slow replies to reach the smallest size. Between distant nodes it takes
 // longer in proportion, since each step shows its effect only after an announce's travel.
@@ -121,6 +126,7 @@ func (g *Gate) Adapt() {
 	case slow:
 		step := int32(int64(capacity/3) * int64(slowAfter) / allowed)
 		g.capacity.Store(max(capacity-step, g.capacityMax/shrinkMax))
+	case waits == 0 && g.behind && g.starved.Load(): // The lull between two bursts of late replies.
 	default:
 		g.capacity.Store(min(capacity+capacity/4+1, g.capacityMax))
 	}
@@ -152,7 +158,7 @@ func IsFinal(event model.Event) bool {
 // Enter admits an announce, or reports that it must be shed. The caller hands an
 // admitted one's ticket to Leave.
 func (g *Gate) Enter(shard fsm.Group, a *model.Announce) (Ticket, bool) {
-	open, free, finalFree, share := g.openPool(shard.Index() % buckets)
+	open, free, finalFree, share := g.openPool(shard.Index()%buckets, a.Event == model.EventStarted)
 	t := Ticket{
 		pool:    open,
 		shard:   uint16(shard.Index() % buckets),
@@ -178,7 +184,7 @@ func (g *Gate) Enter(shard fsm.Group, a *model.Announce) (Ticket, bool) {
 
 // openPool returns the pool that admits now, the places left there for ordinary announces
 // and for final events, and the multiple of the former that one torrent may hold.
-func (g *Gate) openPool(shard int) (open *pool, free, finalFree, share int32) {
+func (g *Gate) openPool(shard int, starts bool) (open *pool, free, finalFree, share int32) {
 	finalFree = g.failoverCapacity - int32(g.InFlight())
 	free = finalFree - g.failoverCapacity/failoverReserve
 	if g.timeout.Load() > 0 {
@@ -189,8 +195,11 @@ func (g *Gate) openPool(shard int) (open *pool, free, finalFree, share int32) {
 		spare := g.capacityMax - g.capacityMax/shrinkMax - int32(g.InFlight())
 		return &g.failover, min(free, spare), finalFree, failoverShare
 	}
-	total := g.usual.total.Load()
-	return &g.usual, min(free, g.capacity.Load()/8*7-total), min(finalFree, g.capacityMax-total), 1
+	total, places := g.usual.total.Load(), g.capacity.Load()/8*7
+	if starts { // Some clients lose their whole run with one.
+		places = min(places+places/4, g.capacityMax/16*15)
+	}
+	return &g.usual, min(free, places-total), min(finalFree, g.capacityMax-total), 1
 }
 
 // Leave gives a place back.

@@ -130,3 +130,33 @@ func TestAShortStallBetweenDistantNodesShedsNothing(t *testing.T) {
 		t.Errorf("%d of %d got in", len(storm), inFlight)
 	}
 }
+
+func TestStartsAreShedAfterRoutineAnnounces(t *testing.T) {
+	for _, wait := range []time.Duration{time.Millisecond, time.Second} {
+		g := NewGate(capacity, 3*capacity)
+		for range 20 {
+			g.Observe(wait)
+			g.Adapt()
+		}
+		fill := func(event model.Event) int {
+			return len(offer(g, 10*capacity, func(i int) (int, *model.Announce) { return i % 1000, announce(i, i, event) }))
+		}
+		if routine, starts, final := fill(model.EventNone), fill(model.EventStarted), fill(model.EventStopped); starts < routine/16 || starts > routine/3 || final < capacity/16 {
+			t.Errorf("with waits of %v, %d routine announces get in, then %d starts, and then %d stops", wait, routine, starts, final)
+		}
+	}
+}
+
+func TestLateRepliesInBurstsKeepAStarvedNodesPoolSmall(t *testing.T) {
+	g := NewGate(capacity, 3*capacity)
+	g.SetStarved(true)
+	for i := range 60 {
+		if i%3 == 0 {
+			g.Observe(2 * time.Second)
+		}
+		g.Adapt()
+	}
+	if got := g.capacity.Load(); got != capacity/shrinkMax {
+		t.Errorf("the pool has %d places of %d", got, capacity)
+	}
+}

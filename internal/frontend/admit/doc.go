@@ -37,7 +37,7 @@
 // A node queues up to 12,288 announces for the cluster. One shard may hold at most twice the places
 // that are still free, one torrent as many, and one member half as many, so a flood or a stuck shard
 // is shed while others get in. The last eighth is kept for stopped and completed, which most clients
-// never resend. While acknowledgements take on average over 80 ms more than two round trips to the
+// never resend, and a started may have up to a quarter more places than a routine announce. While acknowledgements take on average over 80 ms more than two round trips to the
 // farthest node and two syncs of a slow disk, the queue for other announces shrinks, down to a sixth.
 //
 // If a shard stops answering for 0.2 s, a node that is not overloaded assumes an election and queues
