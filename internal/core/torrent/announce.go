@@ -179,6 +179,14 @@ func (s *Shard) buffer(sw *swarms.Swarm, p *swarms.Peer, claim *evidence.Claim) 
 }
 
 func (s *Shard) addClaim(sw *swarms.Swarm, p *swarms.Peer, claim *evidence.Claim) {
-	p.Claim = sw.OpenBuffer().AddClaim(claim, p.Claim, &s.frame.Policy)
+	buffer, merged := sw.OpenBuffer(), false
+	if s.claimants.floods(&s.frame, claim.Member) {
+		p.Claim, merged = buffer.MergeClaim(claim, p.Claim, &s.frame.Policy)
+	}
+	if previous := p.Claim; !merged {
+		if p.Claim = buffer.AddClaim(claim, previous, &s.frame.Policy); p.Claim != previous && s.frame.Policy.Follows(model.ClaimQuotas) {
+			s.claimants.count(&s.frame, claim.Member)
+		}
+	}
 	s.swarms.NoteClaim(sw, claim.ToMs)
 }

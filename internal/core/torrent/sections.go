@@ -16,6 +16,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 		{Number: 58, Empty: !s.outbox.HasShelves(), Code: s.outbox.CodeShelves},
 		{Number: 63, Empty: s.peerlessMove == peerlessMove{}, Code: s.peerlessMove.Code},
 		{Number: 172, Empty: !s.outbox.HasHeld(), Code: s.outbox.CodeHeld},
+		{Number: 220, Empty: s.claimants == claimants{}, Code: s.claimants.Code},
 	})
 	slices.SortFunc(sections, func(a, b codec.Section) int { return cmp.Compare(a.Number, b.Number) })
 	codec.Sections(c, sections...)

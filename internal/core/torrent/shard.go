@@ -59,6 +59,7 @@ type Shard struct {
 	fragments    fsm.Assembler
 	withdrawals  model.Unlistings // the erasures and deletions of one horizon
 	waits        waits
+	claimants    claimants
 	peerlessMove peerlessMove
 	// parentsAnnounces is the part of the announces from before the shard was split off.
 	parentsAnnounces int64

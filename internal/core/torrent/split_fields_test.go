@@ -12,11 +12,11 @@ import (
 // is kept by torrent or added up over the shards. So decide what a split does with it, do that in split.go, and list it here.
 var fieldsAtASplit = map[string]string{
 	"divided by torrent, in keepOwn": `
-		sweepQueue table dormant pastStorms spentTokens waits deferred backedUpPercents judged tombstones`,
+		sweepQueue table dormant pastStorms unsealed spentTokens waits deferred backedUpPercents judged tombstones`,
 	"begun anew in the child, in divide": `
 		group outbox leases history parentsAnnounces traffic reservations slotCensus`,
 	"right in both halves as it is": `
-		canaryFleet layout announces policy clock fragments hosts retired agents listBudgets
+		canaryFleet claimants layout announces policy clock fragments hosts retired agents listBudgets
 		lastUnlisting withdrawals imports fences movingInAtMs peerlessMove switchedAtMs undivided liveRequests overloads shortages endedDownloads`,
 	"follows from the swarms, so indexSwarms empties and fills it": `
 		watched trials spares downloads listedPeers canaryIndex`,

@@ -29,6 +29,9 @@ func (w *waits) Code(c *codec.Coder) {
 // waitsPerTickMax keeps a tick to a few milliseconds, and looksPerWait is how often a wait that has not ended is looked at again.
 const waitsPerTickMax, looksPerWait = 2048, 8
 
+// waitBytesPerTickMax does the same where accounts are large.
+const waitBytesPerTickMax = 1 << 20
+
 func (s *Shard) noteWait(who frame.Subject, k *account.Account, sinceMs int64) {
 	if k.Counter.Waiting() == (proof.Pair{}) {
 		return
@@ -52,20 +55,24 @@ func (s *Shard) endWaits(unbounded bool) {
 	if slices.SortFunc(due, frame.Subject.Compare); !unbounded {
 		due = due[:min(len(due), waitsPerTickMax)]
 	}
+	bytes, bounded := 0, !unbounded && s.frame.Policy.Follows(model.BoundedWalks)
 	for _, who := range due {
-		s.lapse(who, s.frame.Clock.Ago)
+		if bytes += s.lapse(who, s.frame.Clock.Ago); bounded && bytes >= waitBytesPerTickMax {
+			return
+		}
 	}
 }
 
-// lapse counts a subject's bytes that have waited for long enough. ago returns the time so long ago.
-func (s *Shard) lapse(who frame.Subject, ago func(ms int64) int64) {
+// lapse counts a subject's bytes that have waited for long enough, and returns the size of its accounts. ago returns the time so long ago.
+func (s *Shard) lapse(who frame.Subject, ago func(ms int64) int64) (bytes int) {
 	delete(s.waits, who)
 	sw, waitMs := s.swarms.Changing(who.Hash), proof.ShortestWaitMs(&s.frame.Policy)
 	if sw == nil {
-		return
+		return 0
 	}
 	var k account.Account
 	for i := sw.NewestOf(who.Member); i != swarms.NoPeer; i = sw.At(i).Older {
+		bytes += s.swarms.AccountBytes(sw.At(i))
 		// A frozen account's bytes count in its hybrid's other swarm.
 		if s.swarms.LoadAccount(sw.At(i), &k); !k.Turn.Others && !k.Heritage.Present && k.Terms.OfferCount > 0 {
 			from := k.Paid()
@@ -74,6 +81,7 @@ func (s *Shard) lapse(who frame.Subject, ago func(ms int64) int64) {
 			s.recordLapse(sw, sw.Edit(i), &k, from)
 		}
 	}
+	return bytes
 }
 
 // endWaitsOf is for a member that will send no further request.

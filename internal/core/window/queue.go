@@ -64,16 +64,39 @@ func (q *windowQueue) AddClaim(claim *evidence.Claim, previous ClaimID, policy *
 	return q.claimsTaken + ClaimID(q.claims.len())
 }
 
+// MergeClaim is for a member that floods. It adds a claim to an earlier one of its window, whichever of the member's
+// peers has made that and whatever lies between them. If it finds none, it returns previous.
+func (q *windowQueue) MergeClaim(claim *evidence.Claim, previous ClaimID, policy *model.Policy) (_ ClaimID, merged bool) {
+	const searchedMax = 64 // a member that has none of so many is a small part of this torrent's claims
+	i, found := q.unsealed(previous)
+	for back := 1; back <= min(searchedMax, q.claims.len()); back++ {
+		if latest := q.claims.len() - back; q.claims.at(latest).Member == claim.Member {
+			i, found = latest, true
+			break
+		}
+	}
+	if !found || !alike(q.claims.at(i), claim, policy) || q.claims.at(i).Joined && !claim.Joined {
+		return previous, false
+	}
+	q.claims.merge(i, claim)
+	return q.claimsTaken + ClaimID(i+1), true
+}
+
 // floodClaims is more than a storm leaves unsealed. Past it, claims in quick
 // succession are merged even across stops and restarts. Otherwise one peer could
 // swell a window without limit, in every replica's memory and then on its disk.
 const floodClaims = 400_000
 
-func mergeable(last, next *evidence.Claim, flooded bool, policy *model.Policy) bool {
+// alike reports whether two claims are of one member and window, and on the same terms.
+func alike(last, next *evidence.Claim, policy *model.Policy) bool {
 	sameWindow := endOfWindow(last.ToMs, policy) == endOfWindow(next.ToMs, policy)
 	sameTerms := last.UpPercent == next.UpPercent && last.DownPercent == next.DownPercent && last.Revision == next.Revision
+	return last.Member == next.Member && sameWindow && sameTerms
+}
+
+func mergeable(last, next *evidence.Claim, flooded bool, policy *model.Policy) bool {
 	switch {
-	case last.Member != next.Member || !sameWindow || !sameTerms:
+	case !alike(last, next, policy):
 		return false
 	case flooded && next.ToMs-last.ToMs < policy.IntervalMs/8:
 		return next.Joined || !last.Joined // a first announce counts nothing

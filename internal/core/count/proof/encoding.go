@@ -85,7 +85,13 @@ func (r *Record) originFact() *fact {
 }
 
 // Code implements codec.Value. A decoded record points into its input, which it never changes.
-func (r *Record) Code(c *codec.Coder) {
+func (r *Record) Code(c *codec.Coder) { r.code(c, true) }
+
+// ReadHead decodes the record that c is at without its runs, facts and numbers, which may be thousands. The result can tell
+// where the counters stand and how the client behaves. It must not count anything or be stored.
+func (r *Record) ReadHead(c *codec.Coder) { r.code(c, false) }
+
+func (r *Record) code(c *codec.Coder, whole bool) {
 	if c.Decoding() {
 		*r = Record{}
 	}
@@ -132,6 +138,9 @@ func (r *Record) Code(c *codec.Coder) {
 		codec.Uint(c, &r.idled)
 		codec.Uint(c, &r.watched)
 		codec.Near(c, &r.idledMs, r.currentMs)
+	}
+	if !whole {
+		return
 	}
 	if summed {
 		r.runs.code(c, r.currentMs)

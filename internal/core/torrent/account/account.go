@@ -194,12 +194,34 @@ func (k *Account) Decode(bytes []byte) error {
 	return nil
 }
 
+// DecodeHead is Decode with proof.Record.ReadHead, so its cost does not grow with the account. k must not be stored.
+func (k *Account) DecodeHead(bytes []byte) error {
+	if *k = (Account{}); len(bytes) == 0 {
+		return nil
+	}
+	c := codec.Decoder(bytes)
+	counts := k.codeParts(&c)
+	if bits, _ := binary.Uvarint(bytes); mayBeAtStrayDate(bits, c) {
+		return k.Decode(bytes)
+	}
+	if counts {
+		k.Counter.ReadHead(&c)
+	}
+	return c.Err()
+}
+
 // KeyIn returns the key of an encoded account.
 func KeyIn(bytes []byte) uint32 {
 	if bits, n := binary.Uvarint(bytes); bits&accountKeyed != 0 && len(bytes) >= n+4 {
 		return binary.LittleEndian.Uint32(bytes[n:])
 	}
 	return 0
+}
+
+// IsUnused reports whether an encoded account has neither a key nor a counter that has begun.
+func IsUnused(bytes []byte) bool {
+	bits, _ := binary.Uvarint(bytes)
+	return bits&(accountKeyed|accountCounts) == 0
 }
 
 // HoldsAway reports whether a request from elsewhere waits in an encoded account.
@@ -227,7 +249,7 @@ func ReadingIn(bytes []byte) (Reading, error) {
 
 func decodeReading(bytes []byte) (Reading, error) {
 	var k Account
-	err := k.Decode(bytes)
+	err := k.DecodeHead(bytes)
 	latest := k.Latest()
 	latest.Left = k.Lacks()
 	return Reading{latest}, err

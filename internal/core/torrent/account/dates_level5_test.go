@@ -21,5 +21,8 @@ func TestAnAccountWithAStrayDateOpens(t *testing.T) {
 		if err := opened.Decode(c.Buffer()); err != nil || opened.Paid() != stored.Paid() || opened.Latest() != stored.Latest() {
 			t.Fatalf("account %d stands at %+v: %v", n, opened.Latest(), err)
 		}
+		if err := opened.DecodeHead(c.Buffer()); err != nil || opened.Latest() != stored.Latest() {
+			t.Fatalf("the head of account %d stands at %+v: %v", n, opened.Latest(), err)
+		}
 	}
 }

@@ -35,14 +35,14 @@ func (s *Registry) forget(sw *swarms.Swarm, p *swarms.Peer, k *account.Account) 
 	f := sw.Forgotten[p.Member]
 	untouched := k.Paid() == proof.Pair{} && !k.Heritage.Present && !snatched
 	tags := []uint64{identityTag(&p.ID, k.Key)}
-	if !k.Latest().Stopped && !s.swarms.IsInDoubt(p) && !awaitsKey(p, k) {
+	if !k.Latest().Stopped && !s.swarms.IsInDoubt(p) && !s.awaitsKey(p) {
 		f.Park(tags[0], p, s.swarms.Counters.Get(p))
 		sw.SetForgotten(p.Member, f)
 	}
 	if stillInDoubt := s.swarms.IsInDoubt(p) && snatched == f.Snatched && f.MayHold(tags[0]); untouched || stillInDoubt {
 		return
 	}
-	if awaitsKey(p, k) {
+	if s.awaitsKey(p) {
 		tags = append(tags, anyTransmission)
 	}
 	for _, tag := range s.appendPaidTag(tags, k) {

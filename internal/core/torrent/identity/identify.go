@@ -115,14 +115,14 @@ func (s *Registry) followRename(who *Sender, a *model.Announce) {
 	}
 	var k account.Account
 	passed := swarms.FlagRecalled | swarms.FlagReplaced
-	if s.swarms.LoadAccount(sw.At(i), &k); k.Counter.HasHandedOn() && s.Policy.Follows(model.RenamesOutlastGaps) {
+	if s.swarms.PeekAccount(sw.At(i), &k); k.Counter.HasHandedOn() && s.Policy.Follows(model.RenamesOutlastGaps) {
 		// A late request has made it the latest, and has replaced the record that the run went on in.
-		handedOn := func(p *swarms.Peer) bool { s.swarms.LoadAccount(p, &k); return k.Counter.HasHandedOn() }
+		handedOn := func(p *swarms.Peer) bool { s.swarms.PeekAccount(p, &k); return k.Counter.HasHandedOn() }
 		if next := sw.LatestExcept(a.Member, handedOn); next != swarms.NoPeer {
 			i, passed = next, swarms.FlagRecalled
 		}
-		s.swarms.LoadAccount(sw.At(i), &k)
 	}
+	s.swarms.LoadAccount(sw.At(i), &k)
 	// A recalled record may have been followed by one that has left the swarm.
 	mayGoOn := sw.At(i).Flags&passed == 0 && !k.Turn.Others && !k.Heritage.Present && k.Elsewhere == (account.PaidElsewhere{})
 	if who.Legacy = k.Counter.HandOn(a, &sw.At(i).ID, mayGoOn, proof.Arrival{NowMs: s.Clock.NowMs, Policy: &s.Policy}); who.Legacy.GoesOn {
@@ -178,9 +178,9 @@ func (s *Registry) findByKey(sw *swarms.Swarm, member model.MemberID, key uint32
 	return i
 }
 
-// awaitsKey reports whether p, whose account is k, is of a Transmission that has yet to show its key here.
-func awaitsKey(p *swarms.Peer, k *account.Account) bool {
-	return k.Key == 0 && !k.Counter.Begun() && count.IsTransmission(&p.ID)
+// awaitsKey reports whether p is of a Transmission that has yet to show its key here.
+func (s *Registry) awaitsKey(p *swarms.Peer) bool {
+	return count.IsTransmission(&p.ID) && account.IsUnused(s.swarms.Counters.Get(p))
 }
 
 // findHeir returns the record that an import or an earlier feature level has left of the Transmission
@@ -194,9 +194,10 @@ func (s *Registry) findHeir(sw *swarms.Swarm, a *model.Announce) int32 {
 	var k account.Account
 	for i := sw.NewestOf(a.Member); i != swarms.NoPeer; i = sw.At(i).Older {
 		p := sw.At(i)
-		if s.swarms.LoadAccount(p, &k); !awaitsKey(p, &k) {
+		if !s.awaitsKey(p) {
 			continue
 		}
+		s.swarms.PeekAccount(p, &k)
 		h, tag := &k.Heritage, count.KeyTag(a.Key, &p.ID)
 		if p.ID != a.PeerID && tag != h.KeyTags[0] && tag != h.KeyTags[1] && (ownFirst || !importedAs(sw, p, a)) {
 			continue
@@ -219,7 +220,7 @@ func (s *Registry) earlierPeer(sw *swarms.Swarm, a *model.Announce) (e account.E
 	}
 	var k account.Account
 	p := sw.At(latest)
-	s.swarms.LoadAccount(p, &k)
+	s.swarms.PeekAccount(p, &k)
 	reading := k.Latest()
 	e.Snatched, e.Left = p.Flags&swarms.FlagSnatched != 0, reading.Left
 	unfinished, there := k.Download.Fetched && reading.Left > 0 && !reading.Stopped, sw.ListensAt(p, a.Addr)

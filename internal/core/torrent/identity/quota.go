@@ -21,6 +21,9 @@ const SpareRecordsMax = 400_000
 const (
 	// UnlistedPerMemberMax is how many records a swarm holds for a member beyond its listed peers.
 	UnlistedPerMemberMax = 64
+	// searchedBytesMax is how much of their accounts an announce decodes in search of one whose place it may take.
+	// That is some dozens of usual ones. If it finds none, it gets a further record.
+	searchedBytesMax = 4 << 10
 )
 
 // Quota says how much of SpareRecordsMax a member has left.
@@ -113,8 +116,12 @@ func (s *Registry) Place(sw *swarms.Swarm, a *model.Announce, recalled bool) (in
 
 // earlierLife returns the member's record at a's endpoint, if a's client may take its place, or NoPeer.
 func (s *Registry) earlierLife(sw *swarms.Swarm, a *model.Announce, quota Quota) int32 {
+	if quota != Ample && a.Event != model.EventStarted {
+		return swarms.NoPeer
+	}
 	var k account.Account
-	for i := sw.NewestOf(a.Member); i != swarms.NoPeer; i = sw.At(i).Older {
+	searched, bounded := 0, s.Policy.Follows(model.BoundedWalks)
+	for i := sw.NewestOf(a.Member); i != swarms.NoPeer && (searched < searchedBytesMax || !bounded); i = sw.At(i).Older {
 		// One that has come back before may be a second client that names the same port.
 		p := sw.At(i)
 		if p.Flags&swarms.FlagRecalled != 0 || !sw.ListensAt(p, a.Addr) {
@@ -123,11 +130,14 @@ func (s *Registry) earlierLife(sw *swarms.Swarm, a *model.Announce, quota Quota)
 		if p.Listed() && (a.CountOnly || s.Overtaken(a)) {
 			continue // a has no authority over a peer that was admitted since
 		}
+		if quota != Ample {
+			return i
+		}
 		s.swarms.LoadAccount(p, &k)
+		searched += s.swarms.AccountBytes(p)
 		// The last report of an interrupted download may still come, and bears on a's snatch.
 		interrupted := (k.Download.Fetched || s.teller.FetchesTheRest(a, &k)) && a.Left == 0
-		retires := quota == Ample && !interrupted && !s.teller.AwaitsTick(&k) && s.mayRetire(p, &k)
-		if retires || quota != Ample && a.Event == model.EventStarted {
+		if !interrupted && s.mayRetire(p) && !s.teller.AwaitsTick(&k) {
 			return i
 		}
 	}
@@ -162,11 +172,12 @@ func (s *Registry) vacate(sw *swarms.Swarm, i int32) {
 	if sw.At(i).Listed() {
 		s.Unlist(sw, i)
 	}
-	var k account.Account
 	p := sw.Edit(i)
-	if s.swarms.LoadAccount(p, &k); s.mayRetire(p, &k) {
+	if s.mayRetire(p) {
 		s.Retire(sw, p)
 	} else {
+		var k account.Account
+		s.swarms.LoadAccount(p, &k)
 		s.forget(sw, p, &k)
 	}
 	s.swarms.Counters.Release(p)

@@ -24,7 +24,7 @@ func (s *Registry) relaunchOf(sw *swarms.Swarm, a *model.Announce) (r account.Re
 		if !sw.ListensAt(p, a.Addr) {
 			continue
 		}
-		s.swarms.LoadAccount(p, &k)
+		s.swarms.PeekAccount(p, &k)
 		last := k.Latest()
 		if last.Uploaded|last.Downloaded != 0 && !sequence.Fell(a.Uploaded, a.Downloaded, last.Uploaded, last.Downloaded) {
 			return account.Relaunch{} // a script may keep its totals under a new peer id

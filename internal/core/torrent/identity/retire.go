@@ -30,10 +30,10 @@ func coldName(key uint32) (name model.PeerID) {
 	return name
 }
 
-// mayRetire reports whether the cold log has room for p, whose account is k, and whether its client would find it there.
-func (s *Registry) mayRetire(p *swarms.Peer, k *account.Account) bool {
+// mayRetire reports whether the cold log has room for p, and whether its client would find it there.
+func (s *Registry) mayRetire(p *swarms.Peer) bool {
 	// A record that is recalled and retired again is there twice, and uses the quota twice.
-	return !awaitsKey(p, k) && s.quotaOf(p.Member) == Ample && s.Retired.HasCapacity(len(s.swarms.Counters.Get(p))+swarms.RetiredBytesMore)
+	return !s.awaitsKey(p) && s.quotaOf(p.Member) == Ample && s.Retired.HasCapacity(s.swarms.AccountBytes(p)+swarms.RetiredBytesMore)
 }
 
 // Retire copies the unlisted record p to the cold log. Erasing a member does not reach the
@@ -121,11 +121,11 @@ func (s *Registry) HasEnded(sw *swarms.Swarm, p *swarms.Peer, unmatchedAtMs int6
 	if replaced {
 		unmatchedAtMs = s.Clock.Ago(s.Policy.DueAfterMs())
 	}
-	if p.HeardAtMs >= unmatchedAtMs {
+	if p.HeardAtMs >= unmatchedAtMs || !s.mayRetire(p) {
 		return false
 	}
 	var k account.Account
 	s.swarms.LoadAccount(p, &k)
 	needed := !replaced && k.Latest().Left > 0 && sw.At(sw.LatestOf(p.Member)).HeardAtMs <= p.HeardAtMs
-	return !needed && !s.teller.AwaitsTick(&k) && s.mayRetire(p, &k)
+	return !needed && !s.teller.AwaitsTick(&k)
 }

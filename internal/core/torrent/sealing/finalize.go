@@ -168,7 +168,7 @@ func (s *Sealer) seal(id window.ID, unauditable bool, addRead func(*window.Draft
 		}, &s.Clock)
 	}
 	if witnessed := sw.Buffer.Seal(in); witnessed {
-		s.watch.NoteWitnessed()
+		s.watch.NoteWitnessed(sw)
 	}
 	s.swarms.Reschedule(sw)
 }

@@ -10,6 +10,14 @@ func (s *Store) LoadAccount(p *Peer, k *account.Account) {
 	mustBeWhole(k.Decode(s.Counters.Get(p)))
 }
 
+// PeekAccount decodes what account.DecodeHead does. Walks over a member's records use it, since a member can make each of them large.
+func (s *Store) PeekAccount(p *Peer, k *account.Account) {
+	mustBeWhole(k.DecodeHead(s.Counters.Get(p)))
+}
+
+// AccountBytes returns the size of p's account, by which the cost of LoadAccount goes.
+func (s *Store) AccountBytes(p *Peer) int { return len(s.Counters.Get(p)) }
+
 func mustBeWhole(err error) {
 	if err != nil {
 		panic("torrent: a peer's account is damaged: " + err.Error())

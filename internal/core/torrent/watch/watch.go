@@ -22,6 +22,7 @@ type Watch struct {
 	canaryFleet canary.Fleet
 	// liveRequests has the latest of WitnessOnce.
 	liveRequests fsm.RecentIDs
+	unsealed     unsealed
 
 	// The rest follows from the swarms, and is no part of a snapshot.
 	watched     []*swarms.Swarm // those with an open session or audit
@@ -56,6 +57,7 @@ func (s *Watch) Sections() []codec.Section {
 		{Number: 12, Empty: s.canaryFleet.Empty(), Code: s.canaryFleet.Code},
 		{Number: 25, Empty: len(s.pastStorms) == 0, Code: s.pastStorms.Code},
 		{Number: 73, Empty: s.hosts.lacks == Families{}, Code: s.hosts.lacks.Code},
+		{Number: 221, Empty: len(s.unsealed.bySwarm) == 0, Code: s.unsealed.Code},
 	}
 }
 
@@ -63,7 +65,9 @@ func (s *Watch) Sections() []codec.Section {
 func (s *Watch) BeginChild() { s.traffic = traffic{fadedAtMs: s.traffic.fadedAtMs} }
 
 // KeepOwn drops what belongs to other shards' torrents, and changes nothing in place.
-func (s *Watch) KeepOwn() { s.pastStorms = frame.KeptKeys(s.pastStorms, s.Owns) }
+func (s *Watch) KeepOwn() {
+	s.pastStorms, s.unsealed = frame.KeptKeys(s.pastStorms, s.Owns), unsealedOf(frame.KeptKeys(s.unsealed.bySwarm, s.Owns))
+}
 
 // ResetIndexes comes before IndexSwarm has listed every swarm anew.
 func (s *Watch) ResetIndexes() { s.watched, s.trials, s.canaryIndex = nil, nil, nil }
@@ -95,6 +99,7 @@ func (s *Watch) AdvanceAudits() (trying bool) {
 		}
 		return !sw.Watched
 	})
+	s.shrinkRevoked()
 	trying = s.closeLateTrials()
 	s.traffic.fade(s.Clock.NowMs, &s.Policy)
 	return trying
@@ -163,7 +168,10 @@ func (s *Watch) NoteStormWindow(sw *swarms.Swarm, period model.Period) {
 }
 
 // NoteWitnessed counts a sealed window that had a witness report.
-func (s *Watch) NoteWitnessed() { s.traffic.witnessedWindows++ }
+func (s *Watch) NoteWitnessed(sw *swarms.Swarm) {
+	s.traffic.witnessedWindows++
+	s.recountUnsealed(sw)
+}
 
 // WitnessedWindows returns that count.
 func (s *Watch) WitnessedWindows() int64 { return s.traffic.witnessedWindows }

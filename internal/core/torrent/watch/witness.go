@@ -12,7 +12,8 @@ import (
 )
 
 // Witness records events. An event that would pass its host's quota is left out. The
-// others are recorded all the same, and the reply is then that event's refusal.
+// others are recorded all the same, and the reply is then that event's refusal. A host whose reports
+// fill their room is told to send the events again.
 //
 // Nobody has looked for the sender, so an equal join is a retry. It was one by the rules of the node that
 // proposed it, which may have done so before the switch to feature level 4, and long before it is logged.
@@ -68,11 +69,17 @@ func (s *Watch) recordEvents(events WitnessEvents, awaitedAtMs int64, admitter f
 			return fsm.Refuse(fsm.Conflict, "info_hash %v has had %d witness stays in the last few days", sw.Hash, window.SessionsMax)
 		}
 	}
+	if err := s.checkRoom(events, 0); err != nil {
+		return err
+	}
 	for i := range events {
 		event := &events[i]
 		if event.Trial != nil {
 			s.reportTrial(event)
 			continue
+		}
+		if err := s.checkRoom(events[i:i+1], commandObservationsMax); err != nil {
+			return err
 		}
 		sw := s.swarms.FindOrAdd(event.InfoHash)
 		unmapAddrs(event)
@@ -104,6 +111,7 @@ func (s *Watch) recordReport(sw *swarms.Swarm, event *model.WitnessEvent, admit 
 	if len(observations) > 0 {
 		s.traffic.countReport(observations, !sw.Buffer.AuditsStorage(observations[0].Session), s.Clock.NowMs)
 		s.notePieces(sw, observations)
+		s.countUnsealed(sw, event.Host, len(observations))
 	}
 	return err
 }
