@@ -4,8 +4,10 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/virtual"
 )
@@ -90,5 +92,30 @@ func TestAReaderOfTheLogsGoesOnAfterARollingRestartInItsAbsence(t *testing.T) {
 				t.Errorf("%v: it finds %v, with %d entries from %v to %v", x.Group, x.Finding, len(x.Entries), x.After, x.Last())
 			}
 		}
+	})
+}
+
+func TestANodeThatHasRunForLongRefillsTheTailsOfShardsThatMoveToIt(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t).found()
+		fourth := r.describeNode()
+		r.start(3)
+		time.Sleep(refillFor + time.Minute)
+		after := map[fsm.Group]fsm.Stamp{}
+		for _, x := range r.confirmedLogs(0, nil) {
+			after[x.Group] = x.Last()
+		}
+		l := r.startLoad()
+		l.advance(50)
+		l.stop()
+		r.await("the roster change", func() bool {
+			_, added := roster.Add.Call(r.node(1), fsm.Roster, &fourth)
+			_, drained := roster.Drain.Call(r.node(1), fsm.Roster, &roster.Node{ID: 1})
+			return added == nil && drained == nil
+		})
+		r.await("the new node's own tail", func() bool {
+			own := r.node(3).engine.Load().readTails(&tailRequest{LogRequest: LogRequest{After: after}})
+			return !slices.ContainsFunc(own, func(x replica.Excerpt) bool { return x.Finding != replica.Continued })
+		})
 	})
 }
