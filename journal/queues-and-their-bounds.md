@@ -8,6 +8,7 @@ I read the outbox and the inbox whole. For the other rows I took the limits from
 |---|---|---|
 | Batches that a backup holds | None stays | In the archive (new). The hold lasts a minute past its last renewal, and about 30 minutes at most. |
 | Usage for one member shard | 32,768 after a failure, and 65,536 in any case (new): 7 MiB | In the archive |
+| Sightings of passkeys, waiting or held | One for each member and queue | They never go to disk ([L19](bugs/L19-an-erased-address-stays-in-spilled-usage.md)) |
 | Findings for one member shard | 4,096 after a failure, and 32,768 in any case | On the shelf, in the archive |
 | Sealed batches | One run of 16. A split seals what waits. | One stands for each run on disk |
 | Outages for the feed | One for each gap of 5 s while the first member shard is down | |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -157,7 +158,7 @@ func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) err
 	if err := c.prepare(cluster, restore); err != nil {
 		return err
 	}
-	for _, sentence := range manifest.MayLack {
+	for _, sentence := range slices.Concat(manifest.MayLack, manifest.Unrepeated) {
 		fmt.Println(sentence)
 	}
 	fmt.Println(`The cluster starts as moving in, so unknown passkeys and torrents get "try again". Once the site has added

@@ -68,8 +68,8 @@ func (b *movingIn) repeatActs(group fsm.Group, m fsm.StateMachine) error {
 	undecided, others := members.RepeatActs(b.stamp(group), later, b.lastTicket)
 	say := func(lacks string) {
 		sentence := fmt.Sprintf("The copy of %v ends at %s, and the audit log goes on. %s", group, time.UnixMilli(b.stamp(group).AtMs).UTC().Format(time.RFC3339), lacks)
-		if !slices.Contains(b.MayLack, sentence) {
-			b.MayLack = append(b.MayLack, sentence)
+		if !slices.Contains(b.Unrepeated, sentence) {
+			b.Unrepeated = append(b.Unrepeated, sentence)
 		}
 	}
 	if len(undecided) > 0 {

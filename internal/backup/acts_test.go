@@ -75,7 +75,7 @@ func TestAFileHasTheActsThatItsDirectoryHas(t *testing.T) {
 	if restored.account(6).Corrected != (ledger.Corrected{}) {
 		t.Error("a correction was made that the directory has not heard of")
 	}
-	if len(file.MayLack) != 1 || !strings.Contains(file.MayLack[0], "member-1") || !strings.Contains(file.MayLack[0], "repricings") {
-		t.Errorf("it says %q", file.MayLack)
+	if len(file.Unrepeated) != 1 || !strings.Contains(file.Unrepeated[0], "member-1") || !strings.Contains(file.Unrepeated[0], "repricings") {
+		t.Errorf("it says %q", file.Unrepeated)
 	}
 }

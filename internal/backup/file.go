@@ -48,7 +48,15 @@ type Manifest struct {
 	Lease uint64 `json:"lease,omitempty,string"`
 	// MayLack says, in sentences, how a backup that was salvaged from disks falls short of that.
 	MayLack []string `json:"may_lack,omitempty"`
+
+	// Unrepeated names, after a restore, the later acts that it could not make again.
+	Unrepeated []string `json:"-"`
+	// incomplete is set once a check has found history missing.
+	incomplete bool
 }
+
+// mayLackClaims reports whether some upload in the ledgers may never get its verdict.
+func (m *Manifest) mayLackClaims() bool { return len(m.MayLack) > 0 || m.incomplete }
 
 func (m *Manifest) setEpoch(epoch uint64) {
 	if name := clusterName(epoch); name != m.Cluster {

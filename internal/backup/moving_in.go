@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -26,18 +27,24 @@ type move struct {
 	policies map[fsm.Group]model.Policy
 	// convictions are the recent ones of the member shards that have yet to switch.
 	convictions map[fsm.Group]directory.Convictions
+	// marks are the torrent shards', and lastMs is the time that the latest of them has reached.
+	marks  map[fsm.Group]outbox.Seqs
+	lastMs int64
 }
 
 func newMove(m *Manifest) *move {
-	return &move{manifest: m, policies: map[fsm.Group]model.Policy{}, convictions: map[fsm.Group]directory.Convictions{}}
+	return &move{manifest: m, policies: map[fsm.Group]model.Policy{}, convictions: map[fsm.Group]directory.Convictions{}, marks: map[fsm.Group]outbox.Seqs{}}
 }
 
 // note must be given every shard and then the directory, which it uses up, before any state is made.
 func (b *move) note(group fsm.Group, m fsm.StateMachine) (err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if d, is := m.(*directory.Directory); is {
-		b.catchUp(d)
+	switch shard := m.(type) {
+	case *directory.Directory:
+		b.catchUp(shard)
+	case *torrent.Shard:
+		b.marks[group], b.lastMs = shard.Outbox().Marks(), max(b.lastMs, shard.NowMs())
 	}
 	policy := m.(policyHolder).Policy()
 	if b.policies[group] = policy; group.Kind() == fsm.KindMember && mustSwitch(m) {
@@ -140,9 +147,18 @@ func (b *move) prepare(group fsm.Group, m fsm.StateMachine) error {
 	}
 	switch shard := m.(type) {
 	case *torrent.Shard:
+		if b.manifest.mayLackClaims() {
+			shard.Outbox().SealUsage() // so that its marks hold
+		}
 		shard.NoteRestore()
 	case *ledger.Shard:
-		shard.NoteRestore(b.manifest.Layout)
+		if shard.NoteRestore(b.manifest.Layout); b.manifest.mayLackClaims() {
+			marks := map[fsm.Group]uint64{}
+			for source, seqs := range b.marks {
+				marks[source] = seqs[group.Index()]
+			}
+			shard.FollowLostClaims(marks, b.lastMs)
+		}
 	case *directory.Directory:
 		shard.NoteRestore(b.manifest.MomentMs())
 	}

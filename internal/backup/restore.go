@@ -89,7 +89,7 @@ func (m *Manifest) verify(
 		}
 		return nil
 	})
-	if err == nil && len(summary.Lacks) > 0 {
+	if m.incomplete = len(summary.Lacks) > 0; err == nil && m.incomplete {
 		slices.Sort(summary.Lacks)
 		err = fmt.Errorf("%w: %s", ErrIncomplete, strings.Join(summary.Lacks, "; "))
 	}

@@ -66,7 +66,8 @@ func (s *splitting) salvagedFrom(torrentsEnd, snapshot, end instant) *File {
 	return aged{s}.file(func(w io.Writer) error {
 		out := newWriter(w, 0, salvaged.layout, time.UnixMilli(s.nowMs))
 		out.manifest.setLevel(model.LevelMax)
-		_, err := salvaged.replay()
+		var err error
+		out.manifest.MayLack, err = salvaged.replay()
 		return errors.Join(err, salvaged.write(out))
 	})
 }

@@ -141,6 +141,7 @@ func (s *Shard) endAhead(atMs int64) {
 
 // holdAhead holds the upload of some pairs, once no client can report it again any more.
 func (s *Shard) holdAhead(atMs int64) {
+	s.beforeRestore = beforeRestore{} // all from then has been judged
 	pairs := slices.SortedFunc(maps.Keys(s.ahead.pairs), Pair.Compare)
 	for _, pair := range pairs[:min(len(pairs), aheadEndedMax)] {
 		ahead, account := s.ahead.pairs[pair], s.accounts.get(pair.Member)

@@ -45,6 +45,7 @@ func (s *Shard) takeBatch(at fsm.Stamp, batch *outbox.Batch, takeFinding func(in
 		return cursor, errRowsNotLoaded
 	}
 	events := eventBlock{atMs: at.AtMs, activity: s.spareActivity, outages: batch.Outages}
+	s.followUsage(batch)
 	for i := range batch.Usage {
 		s.beforeUsage(i, batch.Usage)
 		s.netAhead(&batch.Usage[i])
@@ -65,6 +66,7 @@ func (s *Shard) judgeFinding(at fsm.Stamp, finding *evidence.Finding, siteIDChan
 	account, step := &s.account, &s.step
 	s.accounts.load(finding.Member, account)
 	account.Tally(&s.tallies, finding)
+	s.followFinding(finding)
 	s.beginStep(step, at, finding)
 	step.siteIDChangedMs = siteIDChangedMs
 	if taken := s.takeWith(account, step, mayConvict); taken {

@@ -70,14 +70,15 @@ type state struct {
 	decided, balanced fsm.Fence
 	passkeyUse        passkeyUseTable
 	// served knows, from level 3, the outages during which held bytes could expire.
-	served    window.Clock
-	holds     map[model.MemberID]holds
-	oldHolds  oldHolds
-	pairs     pairTable
-	free      freeTable
-	ahead     aheadTable
-	aheadWait aheadWait
-	draws     drawTable
+	served        window.Clock
+	holds         map[model.MemberID]holds
+	oldHolds      oldHolds
+	pairs         pairTable
+	free          freeTable
+	ahead         aheadTable
+	aheadWait     aheadWait
+	beforeRestore beforeRestore
+	draws         drawTable
 
 	// billsAfterMs is the time of the switch to feature level 5.
 	billsAfterMs int64

@@ -26,5 +26,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 131, Empty: len(s.releases) == 0, Code: s.releases.Code},
 		codec.Section{Number: 172, Empty: !s.pairs.undated, Code: func(c *codec.Coder) { codec.Bool(c, &s.pairs.undated) }},
 		codec.Section{Number: 173, Empty: s.inbox.rows.written == 0, Code: s.inbox.codeStored},
+		codec.Section{Number: 174, Empty: len(s.beforeRestore.marks) == 0, Code: s.beforeRestore.Code},
 	)
 }

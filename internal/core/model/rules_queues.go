@@ -1,6 +1,7 @@
 package model
 
 // QueuesOnDisk moves to the archive the batches that a backup holds, and the usage that waits for a slow member shard.
+// Where a passkey was used never goes there.
 const QueuesOnDisk = Rule(Level7)
 
 // RenewedHolds lets a backup prolong its hold on an outbox, so that the hold can be short however long the backup is.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A backup copies the member shards first, so its copy of an outbox needs the batches that were delivered since.
@@ -19,7 +20,7 @@ func (o *Outbox) Hold(cursors []Cursor, archive fsm.Archive) {
 		applied := appliedBy(destination, cursors)
 		for j := 0; j < len(q.sealed) && q.sealed[j].Seq <= applied; j++ {
 			if q.held = q.sealed[j].Seq; !q.sealed[j].Spilled() {
-				encoded = codec.Append(encoded[:0], &spilledBatch{q.sealed[j]})
+				encoded = codec.Append(encoded[:0], &spilledBatch{q.holdSightings(q.sealed[j])})
 				archive.Put(spillKey(destination, q.held), encoded)
 				fsm.Pause(archive)
 			}
@@ -30,9 +31,11 @@ func (o *Outbox) Hold(cursors []Cursor, archive fsm.Archive) {
 // Release ends that. The batches expire like any that were spilled.
 func (o *Outbox) Release() {
 	for i := range o.queues {
-		o.queues[i].held = 0
+		o.queues[i].endHold()
 	}
 }
+
+func (q *queue) endHold() { q.held, q.heldSightings = 0, nil }
 
 // HasHeld reports whether any batch is held in the archive.
 func (o *Outbox) HasHeld() bool {
@@ -43,12 +46,15 @@ func (o *Outbox) HasHeld() bool {
 func (o *Outbox) CodeHeld(c *codec.Coder) {
 	for i := range o.queues {
 		codec.Uint(c, &o.queues[i].held)
+		codec.Map(c, &o.queues[i].heldSightings, codec.Uint[model.MemberID], func(c *codec.Coder, s *sighting) { s.Code(c) })
 	}
 }
 
 // offerHeld is for a restore.
 func (q *queue) offerHeld(source fsm.Group) {
 	if q.held > 0 {
-		q.sealed, q.held = slices.Concat([]Batch{{Source: source, Seq: q.held}}, q.sealed), 0
+		q.sealed = slices.Concat([]Batch{{Source: source, Seq: q.held}}, q.sealed)
+		q.offerSightings()
+		q.endHold()
 	}
 }

@@ -20,6 +20,8 @@ type queue struct {
 	shelf    shelf
 	// held is the last batch that was moved to the archive for the backups that are running, or zero.
 	held uint64
+	// heldSightings are those that were left out of such batches.
+	heldSightings map[model.MemberID]sighting
 	// confirmed is renewed every SpillKeptMs.
 	confirmed confirmation
 
@@ -82,7 +84,7 @@ func (q *queue) addUsage(u *Usage) {
 		sum.SeededMs = model.Add(sum.SeededMs, u.SeededMs)
 		sum.TokenSpent = sum.TokenSpent || u.TokenSpent
 		latest, moved := sum.Endpoint.Then(u.Endpoint)
-		sum.Endpoint, sum.Moved = latest, sum.Moved || moved
+		sum.Endpoint, sum.Moved = latest, sum.Moved || moved || u.Moved
 		return
 	}
 	q.index.Set(free, hash, int(q.indexed()))

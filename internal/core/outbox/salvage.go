@@ -51,10 +51,20 @@ func (o *Outbox) Dropped(destination fsm.Group, archive fsm.Archive) (uint64, er
 	return dropped, err
 }
 
+// SealUsage keeps later usage from being added to any that waits.
+func (o *Outbox) SealUsage() {
+	for i := range o.queues {
+		for q := &o.queues[i]; len(q.usage) > 0; {
+			q.sealed = append(q.sealed, q.sealUsage(o.source))
+		}
+	}
+}
+
 // Requeue replaces the batches that a destination has not confirmed.
 func (o *Outbox) Requeue(destination fsm.Group, batches []Batch) {
 	q := &o.queues[destination.Index()]
-	q.sealed, q.held = slices.Clone(batches), 0
+	q.sealed = slices.Clone(batches)
+	q.endHold()
 }
 
 // RowsTaken returns how many of a destination's waiting rows it has had. They are in the archives, and findings visits all that it has taken.
@@ -96,7 +106,8 @@ func (o *Outbox) RowsTaken(
 // of the waiting rows, it keeps those after RowsTaken, and the usage that the batches through taken cannot have held.
 func (o *Outbox) Discard(destination fsm.Group, taken, rowsTaken uint64) uint64 {
 	q := &o.queues[destination.Index()]
-	if q.sealed, q.held = nil, 0; rowsTaken < uint64(q.shelf.waiting()) {
+	q.endHold()
+	if q.sealed = nil; rowsTaken < uint64(q.shelf.waiting()) {
 		q.shelf.numbered += rowsTaken
 		for q.seq < taken && len(q.usage)+len(q.outages) > 0 {
 			q.sealUsage(o.source)

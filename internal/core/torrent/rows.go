@@ -15,7 +15,7 @@ var rowKinds = fsm.RowKinds[*Part]{
 	},
 	outbox.SpillPrefix: {
 		AtSplit:   "A batch stays with the parent's outbox, which delivers it.",
-		AtErasure: "It stays until a week or two after its delivery.",
+		AtErasure: "It stays until a week or two after its delivery. From feature level 7 it has no address.",
 		Divide:    (*Part).keepSpilled,
 	},
 	seededPrefix: {

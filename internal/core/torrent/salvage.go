@@ -12,6 +12,9 @@ import (
 // Policy returns the policy in force.
 func (s *Shard) Policy() model.Policy { return s.frame.Policy }
 
+// NowMs returns the time that it has reached.
+func (s *Shard) NowMs() int64 { return s.frame.Clock.NowMs }
+
 // HeldBy reports whether the outbox is held under a lease.
 func (s *Shard) HeldBy(id uint64) bool { return s.sealer.IsHeldBy(id) }
 

@@ -40,7 +40,7 @@ func (s *Sealer) Cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 	held := len(s.leases) > 0
 	if s.Policy.Follows(model.QueuesOnDisk) {
 		for _, destination := range s.Layout.MemberGroups() {
-			s.outbox.SpillUsage(destination, outbox.SpillSlowUsageMin, s.archive)
+			s.outbox.SpillAllButSightings(destination, outbox.SpillSlowUsageMin, s.archive)
 		}
 		if held {
 			s.outbox.Hold(*cursors, s.archive)
@@ -64,6 +64,9 @@ func (s *Sealer) Cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 // Spill implements the operation of that name.
 func (s *Sealer) Spill(_ fsm.Stamp, stuck *outbox.Cursor) (codec.Empty, error) {
 	switch {
+	case s.Policy.Follows(model.QueuesOnDisk):
+		s.outbox.Shelve(stuck.Destination, outbox.SpillFindingsMin, s.archive)
+		s.outbox.SpillAllButSightings(stuck.Destination, outbox.SpillUsageMin, s.archive)
 	case s.Policy.Follows(model.ShelvedFindings):
 		s.outbox.Shelve(stuck.Destination, outbox.SpillFindingsMin, s.archive)
 		s.outbox.SpillUsage(stuck.Destination, outbox.SpillUsageMin, s.archive)
