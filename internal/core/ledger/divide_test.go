@@ -22,7 +22,7 @@ var fieldsWhenDivided = map[string]string{
 	"divided by member":        "inbox accounts unpinned passkeyUse holds free ahead draws concerns unbans endedCases unfinished repricings oldHolds heldLately",
 	"forgotten":                "releases",
 	"left to the first part":   "tallies verdicts convictions",
-	"right in each part as is": "policies cursors feed sweep rounds decisions decided balanced served pairs dividedFrom aheadWait billsAfterMs unended pause",
+	"right in each part as is": "policies cursors feed sweep rounds decisions decided balanced served pairs dividedFrom aheadWait beforeRestore billsAfterMs unended pause",
 }
 
 func TestDivideAccountsForEveryField(t *testing.T) {
