@@ -219,7 +219,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Who gets the slack](who-gets-the-slack.md)
 - [Free copies by pair](free-copies-by-pair.md)
 - [A free download waits for proof](proof-of-possession.md) **Superseded in part** by [own-pieces](own-pieces.md).
-- [A free download waits for a piece of its own torrent](own-pieces.md)
+- [A free download waits for a piece of its own torrent](own-pieces.md) **Superseded in part** by [proof-records](proof-records.md).
+- [One record of each free download's proof](proof-records.md)
 - [Paying the honest sooner](paying-the-honest-sooner.md)
 - [A bound on excused fakers that failed at level 6](excused-fakers.md)
 - [Further attempts at the scorer](attempts-at-the-scorer.md)

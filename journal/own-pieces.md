@@ -1,5 +1,7 @@
 # A free download waits for a piece of its own torrent
 
+From feature level 7 a record says who was asked: see [proof-records.md](proof-records.md).
+
 **Problem.** Once a member had sent a witness good pieces of any torrent, its free downloads backed uploads unchecked. So one ordinary member could invent a freeleech download and an equal upload, as public ratio tools do, and the books balanced.
 No scenario showed it, because the simulated users of those tools never seeded anything. With `spoofers-known` and `ring-known` added, level 5 paid 84 and 96% of the fake bytes and flagged nobody. In a freeleech storm (`surge-spoofed`) it paid 99.9%.
 
