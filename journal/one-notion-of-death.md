@@ -50,6 +50,8 @@ Once both partners keep up again, the leader ends a suspension that either has w
 | A reboot while a dead node's replicas are rebuilt | down until a vouch | serves 2 s after the start |
 | During that rebuild a second node dies, and then the first returns | serves | **down until the second is back, or is written off** |
 
+The last row also holds for a node with a full disk that is away for over 2 s, since that counts as dead already. It stays suspended until it has room.
+
 Each dead node costs one more entry in each of its groups. Suspensions in a child and through a swap need feature level 7, and so do the silences and waivers that nodes tell.
 
 ## The checks
