@@ -31,6 +31,10 @@ const (
 	holdingMax = 30 * time.Minute
 )
 
+// stuckFor ends a backup in which nothing moves, as beside a disk that hangs. Its reader then turns to another node.
+// It is chosen, well above disk.PadEvery and the time after which a call fails.
+const stuckFor = 20 * time.Second
+
 // statesAtOnce is how many shards are cut together. Each waits in a spool, packed, for its turn in the file.
 const statesAtOnce = 4
 
@@ -65,12 +69,13 @@ func groupsInOrder(layout fsm.Layout) []fsm.Group {
 }
 
 // Take writes a backup that holds everything acknowledged before the call. What it has written is of
-// no use if it fails. It pads the file while it has nothing else to send, and stops when ctx ends or w fails.
+// no use if it fails. It pads the file while its work moves and it has nothing else to send, and stops when ctx ends or w fails.
 func Take(ctx context.Context, cluster Cluster, w io.Writer) error {
 	began := time.Now()
 	t := taker{cluster: cluster, began: began, writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), began)}
 	t.manifest.Lease = rand.Uint64()
-	if err := disk.WhilePadding(ctx, t.pad, t.writeGroups); err != nil {
+	t.progress.Note()
+	if err := disk.WhilePadding(ctx, t.padWhileMoving, t.writeGroups); err != nil {
 		return err
 	}
 	t.manifest.TakenAt = time.UnixMilli(t.beganAtMs).UTC()
@@ -83,6 +88,27 @@ type taker struct {
 	// began is by this node's clock, which may be wrong. beganAtMs is the same by the logs, or a little earlier.
 	began     time.Time
 	beganAtMs int64
+	progress  disk.Progress
+}
+
+func (t *taker) padWhileMoving() error {
+	if !t.writing.TryLock() { // An entry is being sent, which the reader sees for itself.
+		t.progress.Note()
+		return nil
+	}
+	defer t.writing.Unlock()
+	if err := t.progress.Check(stuckFor); err != nil {
+		return err
+	}
+	defer t.noteIfSlow(time.Now())
+	return t.pad()
+}
+
+// noteIfSlow keeps a wait for the reader from counting as the backup's own.
+func (t *taker) noteIfSlow(began time.Time) {
+	if time.Since(began) > disk.PadEvery {
+		t.progress.Note()
+	}
 }
 
 func (t *taker) writeGroups(ctx context.Context) error {
@@ -137,7 +163,9 @@ func (t *taker) readLevel(ctx context.Context) (level model.Level, _ error) {
 func (t *taker) retry(ctx context.Context, step func() error) error {
 	var failedAt, connectedAt time.Time
 	for ; ctx.Err() == nil; sleep.For(ctx, retryEvery) {
+		t.progress.Note()
 		err := step()
+		t.progress.Note()
 		if !errors.Is(err, fsm.ErrUnavailable) || errors.Is(err, errBrokenOff) {
 			return err
 		}
@@ -159,18 +187,19 @@ func (t *taker) retry(ctx context.Context, step func() error) error {
 // errBrokenOff marks a step that cannot be repeated, since a part of it is in the file.
 var errBrokenOff = errors.New("the copy broke off")
 
-// whileWanted is a writer that fails once a context has ended, which ends the work of whoever writes to it.
-type whileWanted struct {
-	ctx context.Context //nolint:containedctx // an io.Writer can be given it in no other way
-	io.Writer
+// whileWanted returns a writer that fails once ctx has ended, which ends the work of whoever writes to it.
+func (t *taker) whileWanted(ctx context.Context, w io.Writer) io.Writer {
+	return writerFunc(func(p []byte) (int, error) {
+		if t.progress.Note(); ctx.Err() != nil {
+			return 0, context.Cause(ctx)
+		}
+		return w.Write(p)
+	})
 }
 
-func (w whileWanted) Write(p []byte) (int, error) {
-	if w.ctx.Err() != nil {
-		return 0, context.Cause(w.ctx)
-	}
-	return w.Writer.Write(p)
-}
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
 // noteTime takes an entry that has been logged by now.
 func (t *taker) noteTime(last fsm.Stamp) {
@@ -276,7 +305,7 @@ func (t *taker) writeShardSnapshot(ctx context.Context, group fsm.Group) error {
 	defer packed.Reset()
 	if err := t.retry(ctx, func() error {
 		packed.Reset()
-		last, err := t.cluster.State(group, whileWanted{ctx, packed})
+		last, err := t.cluster.State(group, t.whileWanted(ctx, packed))
 		t.noteTime(last)
 		t.notePosition(group, last)
 		return err
@@ -318,7 +347,7 @@ func (t *taker) writeDirectory(ctx context.Context) error {
 	defer packed.Reset()
 	if err := t.writeHistory(ctx, historyName(fsm.Directory), func(history io.Writer) error {
 		packed.Reset()
-		last, err := t.cluster.StateAndHistory(fsm.Directory, whileWanted{ctx, packed}, history)
+		last, err := t.cluster.StateAndHistory(fsm.Directory, t.whileWanted(ctx, packed), history)
 		t.notePosition(fsm.Directory, last)
 		return err
 	}); err != nil {
@@ -331,7 +360,7 @@ func (t *taker) writeHistory(ctx context.Context, name string, export func(io.Wr
 	return t.writeEntry(name, func(entry io.Writer) error {
 		return t.retry(ctx, func() error {
 			var written byteCount
-			err := export(whileWanted{ctx, io.MultiWriter(&written, entry)})
+			err := export(t.whileWanted(ctx, io.MultiWriter(&written, entry)))
 			if err != nil && written > 0 {
 				return fmt.Errorf("%w: %w", errBrokenOff, err)
 			}

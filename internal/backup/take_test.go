@@ -127,7 +127,10 @@ func (r resting) State(group fsm.Group, w io.Writer) (fsm.Stamp, error) {
 	if group == layout.MemberGroups()[0] && r.beforeState(group) != nil {
 		return fsm.Stamp{}, fsm.ErrUnavailable
 	}
-	time.Sleep(3 * time.Minute)
+	for range 3 * time.Minute / disk.PadEvery {
+		time.Sleep(disk.PadEvery)
+		_, _ = w.Write(disk.Padding()) // the next write fails too
+	}
 	return r.busy.State(group, w)
 }
 
@@ -180,6 +183,24 @@ func TestABackupEndsWithItsReaderAndLetsTheOutboxesGo(t *testing.T) {
 		}
 		_, err := torrent.Split.Call(b, layout.TorrentGroups()[0], &fsm.Split{Number: 1})
 		must(t, err)
+	})
+}
+
+// hung is a node whose disk hangs for an hour when history is read.
+type hung struct{ *busy }
+
+func (hung) History(fsm.Group, uint64, io.Writer) error {
+	time.Sleep(time.Hour)
+	return nil
+}
+
+func TestABackupThatIsStuckFallsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		sent := &timedWriter{last: began}
+		if err := Take(t.Context(), hung{newBusy(t, 1)}, sent); !errors.Is(err, fsm.ErrUnavailable) || sent.last.Sub(began) > stuckFor {
+			t.Errorf("it went on sending for %v, and gives %v", sent.last.Sub(began), err)
+		}
 	})
 }
 

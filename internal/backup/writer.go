@@ -87,12 +87,8 @@ func (w *writer) create(name string) (io.Writer, error) {
 	return w.zip.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: w.manifest.TakenAt})
 }
 
-// pad sends some bytes that readers pass over, unless an entry is being sent.
+// pad sends some bytes that readers pass over. The caller holds writing.
 func (w *writer) pad() (err error) {
-	if !w.writing.TryLock() {
-		return nil
-	}
-	defer w.writing.Unlock()
 	if w.padding == nil {
 		w.paddings++
 		if w.padding, err = w.create(fmt.Sprint("padding-", w.paddings)); err != nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -17,6 +18,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/yield"
+)
+
+// Both are chosen.
+const (
+	// captureStallMax ends the padding of a state, once no capture on this node has made a piece for so long.
+	captureStallMax = time.Minute
+	// spoolPatience is far more than a sound disk takes for a megabyte.
+	spoolPatience = 5 * time.Second
 )
 
 type stampValue fsm.Stamp
@@ -38,7 +47,9 @@ func (n *Node) State(group fsm.Group, w io.Writer) (last fsm.Stamp, err error) {
 }
 
 // Spool returns one on this node's disk.
-func (n *Node) Spool() *disk.Spool { return &disk.Spool{Dir: n.config.DataDir} }
+func (n *Node) Spool() *disk.Spool {
+	return &disk.Spool{Dir: n.config.DataDir, Patience: spoolPatience}
+}
 
 // PackState writes what State does, given a snapshot of so many bytes.
 func PackState(w io.Writer, last fsm.Stamp, snapshot io.Reader, bytes int) error {
@@ -199,7 +210,13 @@ func (e *engine) writeState(group fsm.Group, w io.Writer, atCut func()) (last fs
 	// The record begins with its length, and a slow reader must keep neither the snapshot open nor the turn. So it is spooled.
 	snapshot := e.node.Spool()
 	defer snapshot.Reset()
+	began := time.Now()
 	pad := func() error {
+		if time.Since(began) > captureStallMax {
+			if err := e.capturing.Check(captureStallMax); err != nil {
+				return err
+			}
+		}
 		_, err := w.Write(disk.Padding())
 		return err
 	}
@@ -220,6 +237,7 @@ func (e *engine) capture(ctx context.Context, group fsm.Group, snapshot *disk.Sp
 		return last, err
 	}
 	defer e.captures.Release(1)
+	e.capturing.Note()
 	var pieces iter.Seq[[]byte]
 	inspected := make(chan struct{})
 	e.inbox.enqueue(func() {
@@ -238,6 +256,7 @@ func (e *engine) capture(ctx context.Context, group fsm.Group, snapshot *disk.Sp
 		return last, errors.New("this node no longer holds the group")
 	}
 	for piece := range e.groups[group].interleave(pieces) {
+		e.capturing.Note()
 		if _, _ = snapshot.Write(piece); ctx.Err() != nil {
 			break
 		}

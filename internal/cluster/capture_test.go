@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/virtual"
 )
 
@@ -37,6 +38,11 @@ func TestAStateWaitsForItsTurnWithoutSilenceAndEndsWithItsReader(t *testing.T) {
 		leaving := &patientReader{last: time.Now(), leavesAt: time.Now().Add(5 * time.Second)}
 		if _, err := r.node(0).State(groupOf(1), leaving); !errors.Is(err, io.ErrClosedPipe) {
 			t.Errorf("without a reader it gives %v", err)
+		}
+
+		stuck := &patientReader{last: time.Now(), leavesAt: time.Now().Add(2 * captureStallMax)}
+		if _, err := r.node(0).State(groupOf(1), stuck); !errors.Is(err, fsm.ErrUnavailable) {
+			t.Errorf("behind a capture that is stuck it gives %v", err)
 		}
 
 		const busyFor = 30 * time.Second

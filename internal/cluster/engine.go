@@ -58,7 +58,8 @@ type engine struct {
 	restores      *semaphore.Weighted
 	restorePlaces int64
 	// captures has one for every four cores. A backup asks for several groups' states at once.
-	captures *semaphore.Weighted
+	captures  *semaphore.Weighted
+	capturing disk.Progress
 
 	host    *replica.Host // only its holder may touch it; see inbox
 	driver  driver        // likewise

@@ -8,6 +8,8 @@
 
 **Fix.** A node that is encoding a state sends a skippable zstd frame every 2 s. That reaches another node, a follower or the backup's own writer, and every release reads past it. The writer pads the zip file with entries that readers pass over. A failed write of padding ends the work. A shard may now be leaderless for five minutes, and the lease is renewed. Since a reply that has begun can have no status, a failure's reason is put at its end, where the command finds it.
 
+My first version padded for as long as the work had not returned, which [hung beside a hung disk](L23-padding-hides-a-hung-disk.md).
+
 **Cost.** 2 KiB a second of padding. The command takes five minutes to report a shard that stays down, where it took 30 s.
 
 **Tests.** `TestABackupOutlastsSlowCopiesAndAShardWithoutALeader`, `TestABackupEndsWithItsReaderAndLetsTheOutboxesGo` and `TestADownloadSaysWhyItsNodeGaveUp` in `backup`, and `TestAStateWaitsForItsTurnWithoutSilenceAndEndsWithItsReader` in `cluster`.

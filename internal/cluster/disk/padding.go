@@ -3,7 +3,11 @@ package disk
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"sync/atomic"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -20,6 +24,20 @@ func Padding() []byte {
 	binary.LittleEndian.PutUint32(frame, skippableMagic)
 	binary.LittleEndian.PutUint32(frame[4:], paddingBytes-headBytes)
 	return frame
+}
+
+// Progress tells work that is slow from work that is stuck, which must not be padded. Any goroutine may use it.
+type Progress struct{ lastAt atomic.Pointer[time.Time] }
+
+// Note says that the work has moved.
+func (p *Progress) Note() { p.lastAt.Store(new(time.Now())) }
+
+// Check fails if the work has not moved for so long.
+func (p *Progress) Check(limit time.Duration) error {
+	if last := p.lastAt.Load(); last == nil || time.Since(*last) > limit {
+		return fmt.Errorf("%w: the copy has made no progress for %v", fsm.ErrUnavailable, limit)
+	}
+	return nil
 }
 
 // WhilePadding calls pad every PadEvery for as long as work runs. If pad fails, as when the

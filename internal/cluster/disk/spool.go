@@ -23,6 +23,11 @@ const (
 type Spool struct {
 	// Dir is on the file system to use.
 	Dir string
+	// Patience, unless zero, is how long a write may take. A disk that hangs then counts as one without room.
+	Patience time.Duration
+
+	// writePart is set only by tests.
+	writePart func(file *os.File, dir string, part []byte, at int64) (*os.File, bool)
 
 	file   *os.File
 	stored int64
@@ -47,19 +52,46 @@ func (s *Spool) Write(data []byte) (int, error) {
 }
 
 func (s *Spool) store(part []byte) bool {
-	usage, err := vfs.Default.GetDiskUsage(s.Dir)
-	if err != nil || usage.AvailBytes < spoolLeavesBytes {
-		return false
+	type outcome struct {
+		file   *os.File
+		stored bool
 	}
-	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.Dir, "spool-*"+TempSuffix); err != nil || os.Remove(s.file.Name()) != nil {
-			return false
+	done, write := make(chan outcome, 1), writePart
+	if s.writePart != nil {
+		write = s.writePart
+	}
+	go func(file *os.File, dir string, at int64) {
+		file, stored := write(file, dir, part, at)
+		done <- outcome{file, stored}
+	}(s.file, s.Dir, s.stored)
+	var tooLate <-chan time.Time
+	if s.Patience > 0 {
+		tooLate = time.After(s.Patience)
+	}
+	select {
+	case o := <-done:
+		if s.file = o.file; o.stored {
+			s.stored += int64(len(part))
+		}
+		return o.stored
+	case <-tooLate:
+		return false // The part never changes again, and the collector closes a file that comes later.
+	}
+}
+
+// writePart makes the file if it is nil.
+func writePart(file *os.File, dir string, part []byte, at int64) (_ *os.File, stored bool) {
+	usage, err := vfs.Default.GetDiskUsage(dir)
+	if err != nil || usage.AvailBytes < spoolLeavesBytes {
+		return file, false
+	}
+	if file == nil {
+		if file, err = os.CreateTemp(dir, "spool-*"+TempSuffix); err != nil || os.Remove(file.Name()) != nil {
+			return file, false
 		}
 	}
-	if _, err = s.file.WriteAt(part, s.stored); err == nil {
-		s.stored += int64(len(part))
-	}
-	return err == nil
+	_, err = file.WriteAt(part, at)
+	return file, err == nil
 }
 
 // Len returns how many bytes were written.
@@ -90,5 +122,5 @@ func (s *Spool) Reset() {
 			_ = file.Close() // nothing in it is needed
 		}()
 	}
-	*s = Spool{Dir: s.Dir}
+	s.file, s.stored, s.parts = nil, 0, nil
 }

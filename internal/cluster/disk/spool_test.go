@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -31,4 +33,24 @@ func TestASpoolGivesBackItsBytesWithOrWithoutADisk(t *testing.T) {
 		}
 		s.Reset()
 	}
+}
+
+func TestASpoolGoesOnInMemoryOnceItsDiskHangs(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		data, began := make([]byte, 4*spoolPartBytes), time.Now()
+		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+		s := &Spool{Dir: dir, Patience: time.Second, writePart: func(file *os.File, dir string, part []byte, at int64) (*os.File, bool) {
+			if at > 0 {
+				<-t.Context().Done()
+				return file, false
+			}
+			return writePart(file, dir, part, at)
+		}}
+		_, _ = s.Write(data)
+		if got, err := io.ReadAll(s.Reader()); err != nil || !bytes.Equal(got, data) || time.Since(began) > s.Patience {
+			t.Errorf("after %v it gives %d of %d bytes: %v", time.Since(began), len(got), len(data), err)
+		}
+		s.Reset()
+	})
 }
