@@ -14,4 +14,4 @@ Copying the directory first would put acts into the ledger that the log lacks, a
 
 **Cost.** A row of history for each such command.
 
-**Tests.** `TestAFileHasTheActsThatItsDirectoryHas` in `backup`.
+**Tests.** `TestAFileHasTheActsThatItsDirectoryHas` in `backup`, and `TestKnownBugAFileLacksARepricingThatWasOrderedWhileItWasTaken` for what is left.

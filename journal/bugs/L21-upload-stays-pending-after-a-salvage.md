@@ -14,4 +14,4 @@ Working that out in the salvage would need every open window's claims, every she
 
 **Cost.** A surplus in memory for each member with pending upload, for six days after such a restore.
 
-**Tests.** `TestASalvageLeavesNoUploadPendingAndJudgesNoneTwice` in `backup`. The tester's script looks after 45 s, so it still shows the bytes as pending.
+**Tests.** `TestASalvageLeavesNoUploadPendingAndJudgesNoneTwice` in `backup`, and `TestKnownBugARestoreWithinASalvagesLastWindowLeavesSomeUploadPending` for what is left. The tester's script looks after 45 s, so it still shows the bytes as pending.

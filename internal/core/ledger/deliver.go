@@ -36,7 +36,7 @@ func (s *Shard) takeBatch(at fsm.Stamp, batch *outbox.Batch, takeFinding func(in
 		return cursor, nil
 	}
 	if !s.hasTaken(batch.After) {
-		return cursor, fmt.Errorf("the batches of %v from before its split have to come first", batch.After.Source)
+		return cursor, fmt.Errorf("%w: the batches of %v from before its split have to come first", fsm.ErrUnavailable, batch.After.Source)
 	}
 	if err := s.checkBatch(batch); err != nil {
 		return cursor, err
