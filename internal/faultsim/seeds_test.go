@@ -162,12 +162,13 @@ func flagOptions() Options {
 
 func TestASeedRepeatsExactly(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	for seed := range uint64(4) {
+	for i := range uint64(8) {
 		var first, second strings.Builder
-		firstCounts, _ := Run(seed, Options{Story: &first})
-		secondCounts, _ := Run(seed, Options{Story: &second})
+		run, seed := []func(uint64, Options) (map[string]uint64, error){Run, RunTight}[i/4], i%4
+		firstCounts, _ := run(seed, Options{Story: &first})
+		secondCounts, _ := run(seed, Options{Story: &second})
 		if first.Len() == 0 || first.String() != second.String() || !maps.Equal(firstCounts, secondCounts) {
-			t.Errorf("seed %d gave two stories, or none", seed)
+			t.Errorf("run %d gave two stories, or none", i)
 		}
 	}
 }

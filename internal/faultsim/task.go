@@ -3,6 +3,7 @@ package faultsim
 import (
 	"fmt"
 	"iter"
+	"runtime/debug"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
@@ -31,7 +32,7 @@ func (w *world) spawn(body func(*task)) {
 	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
 			if cause := recover(); cause != nil && cause != (stopped{}) {
-				panic(cause)
+				panic(fmt.Sprintf("%v\n%s", cause, debug.Stack())) // The event loop's stack would not show where.
 			}
 		}()
 		t.yield = yield

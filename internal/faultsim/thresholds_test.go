@@ -87,12 +87,12 @@ func TestTinyThresholds(t *testing.T) {
 	for first, end := *firstSeed, *firstSeed+*seedCount; first < end; {
 		count := min(end-first, seedsPerDraw-first%seedsPerDraw)
 		overlay, drawn := drawThresholds(t, rand.New(rand.NewPCG(first/seedsPerDraw, 0)), 70)
-		run := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-timeout=0", ".", "-run", "TestTightSeeds$",
+		run := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-timeout=0", "-v", ".", "-run", "TestTightSeeds$",
 			"-seed", fmt.Sprint(first), "-seeds", fmt.Sprint(tightShare*count), "-story="+strconv.FormatBool(*story))
 		if output, err := run.CombinedOutput(); err != nil {
 			t.Errorf("with %s:\n%s", drawn, strings.ReplaceAll(string(output), "-run TestTightSeeds$", "-run TestTinyThresholds -tiny"))
 		} else {
-			t.Logf("%d seeds from %d pass with %s", count, first, drawn)
+			t.Logf("with %s:\n%s", drawn, output)
 		}
 		first += count
 	}

@@ -64,12 +64,14 @@ func spoilUnderANode(t *task, n *node) {
 	for end := t.now + outageMax; !p.dead && t.now < end && (!told || p.admitsDamage()); {
 		t.sleep(5 * time.Millisecond)
 	}
-	mended := !p.dead && told && !p.admitsDamage() && !n.diskFull
-	counted := slices.DeleteFunc(p.host.Status().Groups, func(g replica.GroupStatus) bool {
-		return !slices.ContainsFunc(g.Replicas, func(r replica.MemberStatus) bool { return r.Node == n.id }) // It has just been removed.
-	})
+	var counted []replica.GroupStatus
+	if !p.dead && told && !p.admitsDamage() && !n.diskFull {
+		counted = slices.DeleteFunc(p.host.Status().Groups, func(g replica.GroupStatus) bool {
+			return !slices.ContainsFunc(g.Replicas, func(r replica.MemberStatus) bool { return r.Node == n.id }) // It has just been removed.
+		})
+	}
 	n.kill() // A start finds whatever is still damaged.
-	if n.start(); !mended || n.process == nil {
+	if n.start(); counted == nil || n.process == nil {
 		return
 	}
 	t.note("restarts_after_mending", n.id)
