@@ -14,6 +14,8 @@ Putting the denial on the hold was weighed. Bytes that the allowance has paid ha
 
 The report's lead on sure bytes was real by reading, and is mended too: a finding's sure bytes no longer count as far as they are for released ones. No test fails without that line, since the allowance also bounds it.
 
+**What the next tester found.** Two ways were left, and both paid inventions. L24: once a revocation had left nothing unbacked, the ledger dropped its denials and the judge did not, so a second machine's sum passed for one of level 6. They now end together. L25: past 128 holds, merged ones kept the larger part's window, while the matching assumed the later one, so a denial or late backing found a later claim before the released bytes. They now keep the later window.
+
 **Cost.** Some 30 bytes of state for each denial, until the member has nothing unbacked. A history step of a revocation has five more numbers.
 
-**Tests.** `TestNoOrderOfReleasesRevocationsPardonsAndLateBackingPaysAByteTwice` draws 150 orders, and failed on the first. `TestARevocationMakesUpForExpiredBytesOnlyIfItsMachineDeniedThem` and `TestADenialOfLevel6IsStillPaidButNotAfterARelease` failed too. Repricings are not among the drawn steps.
+**Tests.** `TestNoOrderOfReleasesRevocationsPardonsAndLateBackingPaysAByteTwice` draws 150 orders, and failed on the first. `TestARevocationMakesUpForExpiredBytesOnlyIfItsMachineDeniedThem` and `TestADenialOfLevel6IsStillPaidButNotAfterARelease` failed too, as did `TestTwoRevokedMachinesPayTheBytesThatBothDeniedOnce` and `TestReleasedBytesOfMergedHoldsAreNotPaidAgain` for L24 and L25. Repricings are not among the drawn steps.

@@ -174,6 +174,9 @@ func (r *Record) Void(host model.HostID, policy *model.Policy) (Entry, bool) {
 // Denies reports whether a host has denied any bytes that may still be unbacked. It needs an upgraded record.
 func (r *Record) Denies(host model.HostID) bool { return r.v2.Denies(host) }
 
+// HasDenials is Denies for any host.
+func (r *Record) HasDenials() bool { return r.v2.HasDenials() }
+
 // VoidNamed is Void for whoever knows what has become of the bytes that the host denied.
 func (r *Record) VoidNamed(host model.HostID, named ruling.Denied, policy *model.Policy) (Entry, bool) {
 	if r.converted {

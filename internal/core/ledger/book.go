@@ -127,14 +127,14 @@ func (b *book) split(i int, bytes int64) (part hold) {
 }
 
 // add appends a hold. In a long list it joins the latest one of its torrent and multiplier, if it can.
-func (b *book) add(added hold) {
+func (b *book) add(added hold, keepsLater bool) {
 	if added.bytes == 0 {
 		return
 	}
 	if len(b.list)-b.emptied >= holdsMax {
 		for _, i := range slices.Backward(b.of(added.hash)) {
 			if b.list[i].canAbsorb(&added) {
-				b.edit(i, func(h *hold) { h.absorb(&added) })
+				b.edit(i, func(h *hold) { h.absorb(&added, keepsLater) })
 				return
 			}
 		}
@@ -164,9 +164,12 @@ func (h *hold) canAbsorb(other *hold) bool {
 	return h.percent() == other.percent() && (changedMs == 0 || changedMs < min(h.windowMs, other.windowMs))
 }
 
-// absorb keeps the larger hold's window, by which the feed finds the site id, and late backing its bytes.
-func (h *hold) absorb(other *hold) {
-	if h.absorbReason(other); other.bytes > h.bytes {
+// absorb keeps one window, by which the feed finds the site id, and late backing its bytes. It is the later one under
+// model.MergedHoldsKeepTheLaterWindow, and otherwise the larger hold's.
+func (h *hold) absorb(other *hold, keepsLater bool) {
+	if h.absorbReason(other); keepsLater {
+		h.windowMs = max(h.windowMs, other.windowMs)
+	} else if other.bytes > h.bytes {
 		h.windowMs = other.windowMs
 	}
 	h.bytes, h.weighted = h.bytes+other.bytes, model.Add(h.weighted, other.weighted)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -41,10 +42,10 @@ func (d *denials) set(hash model.InfoHash, list []denial) {
 	}
 }
 
-// followDenials comes after a step has moved the holds, and has left so many bytes unbacked.
-func (h *holds) followDenials(step *Step, unbacked int64) {
-	if step.Kind == StepPardon || unbacked == 0 {
-		h.denials = nil // as in the record
+// followDenials comes after a step has moved the holds. They last as long as the record's, which would otherwise pass for those of an earlier level.
+func (h *holds) followDenials(step *Step, after *judge.Record) {
+	if !after.HasDenials() {
+		h.denials = nil
 		return
 	}
 	if step.Kind != StepFinding {

@@ -302,3 +302,43 @@ func TestARevocationUnderObservePaysItsBytesUnderTheOtherStagesToo(t *testing.T)
 		t.Errorf("under hold, %d bytes would be withheld", got)
 	}
 }
+
+func TestTwoRevokedMachinesPayTheBytesThatBothDeniedOnce(t *testing.T) {
+	f := startWithTransfers(t)
+	finding := f.finding(1, 3*mebibyte, 0)
+	finding.Hosts = []evidence.HostObservation{{Host: 1, Denied: 3 * mebibyte}, {Host: 2, Denied: 3 * mebibyte}}
+	f.deliverFinding(finding)
+	f.revoke(1)
+	f.deliverClaim(&deniedClaim{torrent: 4, bytes: 8 * mebibyte})
+	if f.revoke(2); call(f, GetMember, 1).Credited != 3*mebibyte {
+		t.Errorf("%d bytes are credited", call(f, GetMember, 1).Credited)
+	}
+	f.wantReplay()
+}
+
+func TestReleasedBytesOfMergedHoldsAreNotPaidAgain(t *testing.T) {
+	for name, again := range map[string]func(*fixture, []*deniedClaim){
+		"a revocation": func(f *fixture, _ []*deniedClaim) { f.revoke(1) },
+		"late backing": func(f *fixture, claims []*deniedClaim) {
+			for _, c := range claims {
+				f.backLate(c, c.bytes)
+			}
+		},
+	} {
+		f := startWithTransfers(t)
+		for n := range holdsMax {
+			f.holdFor(model.InfoHash{9, byte(n)}, 1000, evidence.HoldWaiting)
+		}
+		var claims []*deniedClaim
+		for range 3 {
+			claims = append(claims, &deniedClaim{torrent: 1, bytes: mebibyte, denied: mebibyte, host: 1})
+			f.deliverClaim(claims[len(claims)-1])
+		}
+		f.releaseTorrent(1, 1)
+		f.deliverClaim(&deniedClaim{torrent: 1, bytes: 8 * mebibyte})
+		if again(f, claims); call(f, GetMember, 1).Credited != 3*mebibyte {
+			t.Errorf("after %s, %d bytes are credited", name, call(f, GetMember, 1).Credited)
+		}
+		f.wantReplay()
+	}
+}

@@ -46,7 +46,7 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 	}
 	transfers = h.priceNamed(before, after, step, found, policy)
 	if h.departed.sweep(step.AtMs, policy); policy.Follows(model.NamedDenials) {
-		h.followDenials(step, after.Unbacked())
+		h.followDenials(step, after)
 	}
 	return transfers, true
 }
@@ -85,6 +85,7 @@ func (h *holds) newest(bytes int64, record *judge.Record) ruling.Rest {
 
 func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match, policy *model.Policy) []Transfer {
 	m := h.open(before, &step.Finding)
+	m.keepsLater = policy.Follows(model.MergedHoldsKeepTheLaterWindow)
 	h.watch.opened(&m)
 	transfers := h.moveNamed(&m, before, after, step, found, policy)
 	if len(m.credited) > 0 && policy.Follows(model.HoldsKeepTheirAges) {

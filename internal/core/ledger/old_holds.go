@@ -105,7 +105,7 @@ var nameOldHolds = fsm.Command(244, func(s *Shard, _ fsm.Stamp, r *oldHolder) (c
 func merged(list holdList) holdList {
 	b := bookOf(nil)
 	for _, h := range list {
-		b.add(h)
+		b.add(h, false)
 	}
 	return b.live()
 }

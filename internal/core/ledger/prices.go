@@ -46,6 +46,8 @@ type move struct {
 	credited, compensated, forfeited holdList
 	// repaid is the advanced bytes that the finding backs.
 	repaid int64
+	// keepsLater is as for hold.absorb.
+	keepsLater bool
 }
 
 // compensated returns the forfeited bytes that a step has made up for.
@@ -77,14 +79,14 @@ func (h *holds) priceAtLevel4(before, after *judge.Record, step *Step) []Transfe
 func (m *move) settle(own hold, compensated int64, step *Step) (lostAtOnce hold) {
 	later := &step.Outcome.Later
 	lostAtOnce = own.split(step.Outcome.Credit.Forfeited)
-	m.held.add(own)
+	m.held.add(own, m.keepsLater)
 	m.credited = m.held.take(m.credited, later.Credited-m.credited.bytes(), excusedBytes)
 	m.credited = m.held.take(m.credited, later.Credited-m.credited.bytes(), anyBytes)
 	m.forfeited = m.held.take(nil, later.Forfeited, anyBytes)
 	for _, part := range m.forfeited {
-		m.lost.add(part)
+		m.lost.add(part, m.keepsLater)
 	}
-	m.lost.add(lostAtOnce)
+	m.lost.add(lostAtOnce, m.keepsLater)
 	m.compensated = m.lost.take(nil, compensated, backedBytes)
 	m.compensated = m.lost.take(m.compensated, compensated-m.compensated.bytes(), anyBytes)
 	return lostAtOnce

@@ -9,3 +9,6 @@ const HoldsKeepTheirAges = Rule(Level7)
 
 // AdvancesNeedExcusedHolds lets the allowance pay no more of a member's held bytes than the ledger has marked as excused.
 const AdvancesNeedExcusedHolds = Rule(Level7)
+
+// MergedHoldsKeepTheLaterWindow names merged holds so that whatever comes for one of their windows finds them before any later claim.
+const MergedHoldsKeepTheLaterWindow = Rule(Level7)

@@ -77,6 +77,9 @@ func (s *State) Denies(host model.HostID) bool {
 	return slices.ContainsFunc(s.hosts.denials, func(d denial) bool { return d.host == host })
 }
 
+// HasDenials is Denies for any host.
+func (s *State) HasDenials() bool { return len(s.hosts.denials) > 0 }
+
 // Void removes a revoked host's evidence, and reports whether there was any. It pays for
 // the bytes that the host denied. A conviction that no longer stands is lifted, and the
 // backed bytes that it cost are made up for.
