@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // relaunchRig has a client that has uploaded 1,000 bytes and echoed, which have been taken out of the totals.
@@ -138,4 +139,34 @@ func TestASecondClientAtOneEndpointKeepsItsBaseAtAMove(t *testing.T) {
 	r.say(second, periodic, 300)
 	r.say(second, periodic, 305)
 	r.expectUploaded(6)
+}
+
+func TestARelaunchAfterANightCountsFromZero(t *testing.T) {
+	for _, prefix := range []string{libtorrent, transmission, transmission4, "-lt0D80-", "A2-1-36-"} {
+		for name, c := range map[string]struct {
+			change func(*relaunchRig, *model.Announce)
+			want   int64
+		}{
+			"as it was":           {func(*relaunchRig, *model.Announce) {}, 450},
+			"at another endpoint": {func(_ *relaunchRig, a *model.Announce) { a.Addr = addrOf(7) }, 150},
+			"after a restore":     {func(r *relaunchRig, _ *model.Announce) { r.restore(100, usualIntervalMs) }, 150},
+			"after a move":        {func(r *relaunchRig, _ *model.Announce) { r.importPeers(peerOf(2, 1)) }, 150},
+		} {
+			r := newRelaunchRig(t, prefix)
+			r.say(&r.last, stop, 1000)
+			for range 12 * 60 {
+				r.pass(60_000)
+			}
+			if len(call(r.rig, torrent.Peers, torrent.PeersRequest{Member: 1}).Peers) > 0 {
+				t.Fatal("the client is still listed")
+			}
+			a := r.next()
+			c.change(r, a)
+			r.say(a, periodic, 300)
+			r.say(a, periodic, 450)
+			if got := r.totals().uploaded; got != c.want {
+				t.Errorf("%s %s: counted %d, want %d", prefix, name, got, c.want)
+			}
+		}
+	}
 }

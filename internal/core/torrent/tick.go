@@ -150,7 +150,7 @@ func (s *Shard) expirePeers(sw *swarms.Swarm, listedSinceMs, horizonMs int64) {
 		case p.HeardAtMs < horizonMs:
 			s.registry.NoteForgotten(sw, p)
 		case s.registry.HasEnded(sw, p, unmatchedAtMs):
-			s.registry.Retire(sw, p)
+			s.registry.RetireLastLaunch(sw, p)
 			sw.Edit(i).HeardAtMs = math.MinInt64
 		}
 		expired = expired || p.HeardAtMs < horizonMs

@@ -73,7 +73,7 @@ func (c *Chain) Admits(record []byte, a *model.Announce, nowMs int64, policy *mo
 	echoMs := c.readEcho(&a.Echo)
 	followsAll := echoMs > c.echoedMs && echoMs >= max(c.Before.ChangedAtMs, c.links[1].atMs) && echoMs <= max(nowMs, c.stampMs)
 	rose := a.Uploaded >= c.Before.Uploaded && a.Downloaded >= c.Before.Downloaded
-	if !followsAll || !rose || hashEndpoint(a.Addr) != c.home || hashURL(a.URL) != c.url {
+	if !followsAll || !rose || HashEndpoint(a.Addr) != c.home || hashURL(a.URL) != c.url {
 		return false
 	}
 	c.nowMs, c.waitMs, c.echoedMs, c.stampMs = nowMs, waitMs, echoMs, max(nowMs, c.stampMs+1, echoMs+1)

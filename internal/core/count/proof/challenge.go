@@ -14,7 +14,7 @@ func Challenge(receipt model.Receipt) model.Receipt {
 // AskedAtMs returns when r issued a ticket for the counters and the endpoint of a, or zero if it did not.
 func (r *Record) AskedAtMs(ticket *model.Receipt, a *model.Announce, nowMs int64) int64 {
 	var f fact
-	if r.open(ticket, nowMs, &f) && f.counter == (Pair{a.Uploaded, a.Downloaded}) && f.endpoint == hashEndpoint(a.Addr) {
+	if r.open(ticket, nowMs, &f) && f.counter == (Pair{a.Uploaded, a.Downloaded}) && f.endpoint == HashEndpoint(a.Addr) {
 		return f.atMs
 	}
 	return 0

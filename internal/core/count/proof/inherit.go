@@ -36,7 +36,7 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	if r.name == 0 {
 		r.name = nameOf(a, h.AtMs)
 	}
-	r.home, r.echoes, r.runUp = hashEndpoint(h.Addr), h.Echoes, total.Up-h.Counter.Up
+	r.home, r.echoes, r.runUp = HashEndpoint(h.Addr), h.Echoes, total.Up-h.Counter.Up
 	r.latest = Reading{h.Counter.Up, h.Counter.Down, h.Left, h.Stopped, h.AtMs}
 	r.factCount, r.facts[0] = 1, fact{
 		atMs: h.AtMs, line: h.AtMs << mintedBits, counter: h.Counter, total: total, left: h.Left, endpoint: r.home, stopped: h.Stopped,
@@ -83,7 +83,7 @@ func (r *Record) inheritedEcho(a *model.Announce) (f fact, ok bool) {
 	line := max(1, t.AtMs<<mintedBits-1-int64(hashURL(a.URL)))
 	f = fact{
 		atMs: t.AtMs, line: line, counter: Pair{t.Uploaded, t.Downloaded}, total: Pair{t.TotalUp, t.TotalDown}.plus(r.origin()), left: t.Left,
-		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: t.Stopped, resets: t.Resets,
+		endpoint: HashEndpoint(a.Addr), url: hashURL(a.URL), stopped: t.Stopped, resets: t.Resets,
 	}
 	if t.Renewed {
 		f.echoMs = 1 // at some time
@@ -110,7 +110,7 @@ func (at *Arrival) mayBeHome() bool {
 }
 
 func (r *Record) isElsewhere(endpoint uint16) bool {
-	return endpoint != r.home && r.home != hashEndpoint(netip.AddrPort{})
+	return endpoint != r.home && r.home != HashEndpoint(netip.AddrPort{})
 }
 
 // TakesOver reports whether a would have been left out, had its client's own endpoint not been silent for long enough.
@@ -118,11 +118,11 @@ func (r *Record) TakesOver(a *model.Announce, at Arrival) bool {
 	if a.Seq != 0 || at.mayBeHome() {
 		return false
 	}
-	return r.isElsewhere(hashEndpoint(a.Addr)) && !r.Issued(a, at.NowMs)
+	return r.isElsewhere(HashEndpoint(a.Addr)) && !r.Issued(a, at.NowMs)
 }
 
 // IsHome reports whether addr is the endpoint of the newest announce.
-func (r *Record) IsHome(addr netip.AddrPort) bool { return r.home == hashEndpoint(addr) }
+func (r *Record) IsHome(addr netip.AddrPort) bool { return r.home == HashEndpoint(addr) }
 
 // ageAwayFromHome has a client that may have moved listed at its new endpoint meanwhile.
 func (r *Record) ageAwayFromHome(q *request) Age {

@@ -104,7 +104,7 @@ func (r *Record) readRequest(a *model.Announce, at *Arrival, q *request) {
 	q.event, q.habit, q.stranger = a.Event, h, true
 	q.settledMs = nowMs - waitsMs
 	q.atMs, q.counter, q.left = r.stampMs, Pair{a.Uploaded, a.Downloaded}, a.Left
-	q.endpoint, q.url, q.stopped = hashEndpoint(a.Addr), hashURL(a.URL), a.Event == model.EventStopped
+	q.endpoint, q.url, q.stopped = HashEndpoint(a.Addr), hashURL(a.URL), a.Event == model.EventStopped
 	q.total = q.counter
 	q.forgets = forgetsIDs(&a.PeerID)
 	q.forgot = q.forgets && a.Echo.Empty() && a.TrackerID.Chain == 0
@@ -148,8 +148,8 @@ func (r *Record) mayFailOver(q *request) bool {
 	return other != nil && q.echo.counter.Up <= other.counter.Up && (q.echo.atMs < other.atMs || !q.echo.counter.none())
 }
 
-// hashEndpoint is too short to identify anybody.
-func hashEndpoint(addr netip.AddrPort) uint16 {
+// HashEndpoint is too short to identify anybody.
+func HashEndpoint(addr netip.AddrPort) uint16 {
 	ip := addr.Addr().As16()
 	h := model.Mix(model.Mix(uint64(addr.Port())) + binary.BigEndian.Uint64(ip[:]))
 	return max(1, uint16(model.Mix(h+binary.BigEndian.Uint64(ip[8:]))))

@@ -47,20 +47,32 @@ func (s *Registry) Retire(sw *swarms.Swarm, p *swarms.Peer) {
 	c := codec.Encoder(s.Encoded[:0])
 	r.Code(&c)
 	s.Encoded = c.Buffer()
+	s.putCold(s.coldKeyOf(sw, p), p.Member, c.Buffer())
+}
+
+func (s *Registry) coldKeyOf(sw *swarms.Swarm, p *swarms.Peer) cold.Key {
 	name := p.ID
 	if key := s.swarms.KeyOf(p); key != 0 {
 		name = coldName(key)
 	}
-	s.Retired.Charge(uint64(p.Member), s.BusyRecords(), s.Clock.NowMs)
-	s.Retired.Put(RetiredKey(&sw.Hash, p.Member, &name), uint64(p.Member), c.Buffer(), s.Clock.NowMs)
+	return RetiredKey(&sw.Hash, p.Member, &name)
+}
+
+func (s *Registry) putCold(key cold.Key, member model.MemberID, value []byte) {
+	s.Retired.Charge(uint64(member), s.BusyRecords(), s.Clock.NowMs)
+	s.Retired.Put(key, uint64(member), value, s.Clock.NowMs)
 }
 
 // findCold returns the record that a's member has in the cold log under a name. It is valid until the next search.
-func (s *Registry) findCold(a *model.Announce, name *model.PeerID) (r swarms.RetiredPeer, found bool) {
+func (s *Registry) findCold(a *model.Announce, name *model.PeerID) (swarms.RetiredPeer, bool) {
 	if s.Retired.Owned(uint64(a.Member)) == 0 {
-		return r, false
+		return swarms.RetiredPeer{}, false
 	}
-	value, found := s.Retired.Get(RetiredKey(&a.InfoHash, a.Member, name))
+	return s.readCold(RetiredKey(&a.InfoHash, a.Member, name))
+}
+
+func (s *Registry) readCold(key cold.Key) (r swarms.RetiredPeer, found bool) {
+	value, found := s.Retired.Get(key)
 	if found {
 		c := codec.Decoder(value)
 		r.Code(&c)
