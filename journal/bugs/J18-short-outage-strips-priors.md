@@ -12,4 +12,4 @@ Waiting for half a window was weighed. It would ride out longer outages, but a m
 
 **Cost.** Verdicts come up to 30 s later while a member shard is down. A part takes one more round trip.
 
-**Tests.** `TestWindowsWaitOutAMemberShardsShortOutage`, `TestALastingOutageCostsOnlyThePriorsOfItsOwnTimeAndIsReported` and `TestMembersWhoComeBetweenTwoPartsHaveTheirPriors`. The double in `finalize_test.go` had member shards that were down, and now has empty ones.
+**Tests.** `TestWindowsWaitOutAMemberShardsShortOutage`, `TestALastingOutageCostsOnlyThePriorsOfItsOwnTimeAndIsReported` and `TestMembersWhoComeBetweenTwoPartsHaveTheirPriors`. The double in `finalize_test.go` had member shards that were down, and now has empty ones. `spillAndDeliver` now lets its finalizer wait out the 30 s.

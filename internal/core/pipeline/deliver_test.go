@@ -65,8 +65,15 @@ func spillAndDeliver(t *testing.T) *pair {
 			a := model.Announce{Member: member, Uploaded: round << 20, Downloaded: round << 20, Left: (rounds - round) << 20}
 			shard.Apply(fsm.Stamp{AtMs: p.nowMs}, torrent.AppendAnnounce(nil, &a), false)
 		}
-		if err = errors.Join(err, shard.Restore(shard.Snapshot(nil)), (&Finalizer{Caller: p, Layout: layout, Shard: source}).Run()); err != nil {
+		if err = errors.Join(err, shard.Restore(shard.Snapshot(nil))); err != nil {
 			t.Fatal(err)
+		}
+		var waitedMs int64
+		finalizer := Finalizer{Caller: p, Layout: layout, Shard: source, Outages: &Outages{NowMs: func() int64 { return waitedMs }}}
+		for ; waitedMs <= priorsWaitMs; waitedMs += priorsWaitMs { // the second run goes on without the priors
+			if err := finalizer.Run(); err != nil && (!p.ledgerDown || !errors.Is(err, fsm.ErrUnavailable)) {
+				t.Fatal(err)
+			}
 		}
 		if err := (&Courier{Caller: p, Shard: source}).Drain(); (err != nil) != p.ledgerDown {
 			t.Fatalf("round %d: %v", round, err)

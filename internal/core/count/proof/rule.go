@@ -99,12 +99,12 @@ func (r *Record) precedes(p *fact, q *request, readAfterMs int64) bool {
 	return p.atMs < readAfterMs || byTrackerID || r.hasEnded(p, q, readAfterMs) || r.retriesBase(p, q)
 }
 
-// retriesBase reports whether q follows p because the reply to p was lost, before their URL had a tracker id. A tier waits
+// retriesBase reports whether q follows p, the base, because the reply to p was lost, before their URL had a tracker id. A tier waits
 // for one reply at a time, so the request that it still waits for is its latest. Without that order, q's tracker id would
 // name a total below the base, and the rise up to its echo would pass for bytes from before the base.
 func (r *Record) retriesBase(p *fact, q *request) bool {
 	unanswered := !q.echoed && p.echoMs == 0 && q.sameWay(p) && p.id == q.id
-	return r.lifted && q.mayRepeatBase && q.awaited && unanswered && !q.starts() && q.counter.covers(p.counter)
+	return r.lifted && p.zero() == lift && q.mayRepeatBase && q.awaited && unanswered && !q.starts() && q.counter.covers(p.counter)
 }
 
 func (q *request) sameWay(p *fact) bool { return p.url == q.url && p.endpoint == q.endpoint }
