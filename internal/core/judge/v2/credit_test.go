@@ -178,7 +178,14 @@ func TestRevokingAHostEndsTheCoverThatItGave(t *testing.T) {
 }
 
 func TestRevokingALyingHostPaysItsVictims(t *testing.T) {
+	for _, level := range []model.Level{model.Level6, model.LevelMax} {
+		checkRevokingALyingHost(t, level)
+	}
+}
+
+func checkRevokingALyingHost(t *testing.T, level model.Level) {
 	m := newMember(t)
+	m.policy.Level = level
 	denied := unbacked(100 * miB)
 	denied.Hosts = []evidence.HostObservation{{Host: 1, Denied: 100 * miB}}
 	denied.BeliefUpdate.Witness[4] = exact.One
@@ -189,8 +196,9 @@ func TestRevokingALyingHostPaysItsVictims(t *testing.T) {
 	m.wantAwarded(1800 * miB)
 	m.wantStanding(judge.Good, "")
 	// This was scored before the revocation.
-	m.claim(denied)
-	m.revoke(1) // as the ledger does
+	if m.claim(denied); level.Follows(model.NamedDenials) {
+		m.revoke(1) // as the ledger does then
+	}
 	m.wantAwarded(1900 * miB)
 	if m.revoke(1) || m.Prior(1).MemberBelief.Witness != (evidence.Likelihoods{}) {
 		t.Errorf("something of the host is left: %+v", m.Prior(1))
