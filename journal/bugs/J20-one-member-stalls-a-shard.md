@@ -6,8 +6,8 @@
 
 **Cause.** An unknown client decoded all of its member's accounts in the swarm, whole. The leader bounded its backlog by bytes, so it logged minutes of such work. Past 1.5 s of backlog each batch was also sent again, which voided its answer and added to the work.
 
-**Fix.** Walks read an account's bits or its head, whose cost does not grow with it. From level 7 the two that need all of it stop after so many bytes, and a member's claims are merged once it has made too many in a window. A leader that is behind takes only what it applies in a second, and further announces wait at their nodes.
+**Fix.** Walks read an account's bits or its head, whose cost does not grow with it. From level 7 the two that need all of it stop after so many bytes, a member's accounts share a quota of steps, and a member's claims are merged once it has made too many in a window. A leader that is behind takes only what it applies in a second, and further announces wait at their nodes. See [what one sender can cost](../one-senders-cost.md).
 
-**Tests.** `TestANewClientDecodesFewOfItsMembersLargeAccounts`, `TestATickEndsTheWaitsOfOnlySoManyLargeAccounts` and `TestAMemberThatFloodsAWindowHasItsClaimsMerged` in `internal/core/torrent`, and `TestALeaderLogsNoMoreThanItCanSoonApply` in `internal/cluster/replica`. In the tester's script 0 of 477 announces are refused, and the slowest takes 0.03 s.
+**Tests.** `TestANewClientDecodesFewOfItsMembersLargeAccounts`, `TestATickEndsTheWaitsOfOnlySoManyLargeAccounts`, `TestAMembersAccountsShareAQuotaOfSteps` and `TestAMemberThatFloodsAWindowHasItsClaimsMerged` in `internal/core/torrent`, and `TestALeaderLogsNoMoreThanItCanSoonApply` in `internal/cluster/replica`. In the tester's script 0 of 477 announces are refused, and the slowest takes 0.03 s.
 
-**Cost.** Each claim looks through eight counters, twice if it is not merged. A snapshot has one more section.
+**Cost.** Each claim looks through eight counters, twice if it is not merged. A snapshot has two more sections. A member past its quota of steps has old missing numbers refused sooner.

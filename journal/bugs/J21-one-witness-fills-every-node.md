@@ -6,7 +6,7 @@
 
 **Cause.** Each report keeps an observation for each member that it names until its window is sealed. Stays had quotas, and reports had none.
 
-**Fix.** From level 7 each shard counts each machine's unsealed observations. Past its room a machine gets a 503, so its reports wait in its spool and count as missing. After a revocation a tick keeps only what the scorer still reads of them.
+**Fix.** From level 7 each shard counts each machine's unsealed observations. Past its room a machine gets a 503, so its reports wait in its spool and count as missing. After a revocation a tick keeps only what the scorer still reads of them. See [what one sender can cost](../one-senders-cost.md).
 
 **Tests.** `TestReportsPastAMachinesRoomWaitForASeal`, `TestAStormGivesAMachineMoreRoom` and `TestARevocationFreesAMachinesReportsAndStillPaysItsTake` in `internal/core/torrent`. In the tester's script no new peer is refused. A node still peaks at 583 MiB there, while the machine repeats requests of 4 MB that are logged and then refused.
 

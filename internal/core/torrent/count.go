@@ -10,13 +10,14 @@ import (
 // count is the second stage of an announce. It changes only k and t, and a new record's mark of a snatch.
 // heldMs is how long a node has held a, if that was longer than the grace.
 func (s *Shard) count(who *identity.Sender, k *account.Account, a *model.Announce, heldMs int64, t *account.Tally) error {
-	*t = account.Tally{}
+	*t = account.Tally{StepsBefore: k.Counter.ExtraSteps()}
 	s.registry.DescribeSender(who, a)
 	if answers := s.teller.CountAnswer(&who.Client, k, a, t); answers {
 		return nil
 	}
 	p, at := who.Swarm.At(who.Self), s.teller.Arrival(k, heldMs)
 	at.Seen, at.AfterMs = s.registry.PlaceAtLevel3(who, k, a)
+	at.Crowded = a.Seq != 0 && s.teller.HasSpentSteps(a.Member)
 	s.registry.Inherit(who.Swarm, p, k, a, at.Seen)
 	who.FinishedInLostTime = who.First && s.finishedInLostTime(who, a)
 	err := s.teller.Count(&who.Client, k, a, at, t)

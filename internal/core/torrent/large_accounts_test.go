@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -97,6 +98,54 @@ func TestATickEndsTheWaitsOfOnlySoManyLargeAccounts(t *testing.T) {
 	}
 	if len(counted) != torrents || ticks < 2 {
 		t.Errorf("%d ticks have counted the bytes of %d torrents", ticks, len(counted))
+	}
+}
+
+func TestAMembersAccountsShareAQuotaOfSteps(t *testing.T) {
+	const peers, steps = 60, 400
+	r, wide := newRig(t, usualIntervalMs), fsm.Layout{TorrentShards: 256, MemberShards: 2}
+	restore := func(snapshot []byte) {
+		if r.shard = torrent.New(wide.TorrentGroup(hashOf(1)), wide, r.policy, &r.archive); snapshot != nil && r.shard.Restore(snapshot) != nil {
+			t.Fatal("the snapshot does not open")
+		}
+	}
+	send := func(member, peer, seq int) error {
+		a := seeder(1, member)
+		a.PeerID, a.Addr, a.NumWant = model.PeerID(hashOf(peer)), addrOf(1000*member+peer), 0
+		if a.Seq, a.Uploaded = uint64(seq), int64(seq-1); seq > 1 {
+			a.Event = model.EventNone
+		}
+		_, err := r.announce(a)
+		return err
+	}
+	skip := func(member, peer int) {
+		for n := range steps {
+			if err := send(member, peer, 2*n+1); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	restore(nil)
+	for peer := range peers {
+		skip(1, peer)
+	}
+	restore(r.shard.Snapshot(nil))
+	skip(1, peers)
+	skip(2, 0)
+	for _, c := range []struct {
+		member, peer, seq int
+		givenUp           bool
+	}{{1, 0, steps, false}, {1, peers, steps, true}, {1, peers, 2*steps - 2, false}, {2, 0, steps, false}} {
+		if err := send(c.member, c.peer, c.seq); (err != nil) != c.givenUp {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+	if got, want := r.totals().uploaded, int64((peers+2)*(2*steps-2)); got != want {
+		t.Errorf("%d bytes of %d count", got, want)
+	}
+	r.pass(r.policy.HorizonMs() + usualIntervalMs)
+	if skip(1, peers+1); send(1, peers+1, steps) != nil {
+		t.Error("the quota is still spent after a horizon")
 	}
 }
 

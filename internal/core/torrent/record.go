@@ -33,6 +33,9 @@ func (s *Shard) record(x *passage, listDebt uint16) {
 	} else {
 		s.update(x)
 	}
+	if t.StepsBefore|t.StepsAfter != 0 {
+		s.teller.NoteSteps(a.Member, t.StepsBefore, t.StepsAfter)
+	}
 	if t.Snatch && who.First && who.Earlier.Interrupted {
 		sw.Edit(who.Interrupted).Flags |= swarms.FlagSnatched // its own word of that may still come
 	}

@@ -16,7 +16,7 @@ var fieldsAtASplit = map[string]string{
 	"begun anew in the child, in divide": `
 		group outbox leases history parentsAnnounces traffic reservations slotCensus`,
 	"right in both halves as it is": `
-		canaryFleet claimants layout announces policy clock fragments hosts retired agents listBudgets
+		canaryFleet claimants extraSteps layout announces policy clock fragments hosts retired agents listBudgets
 		lastUnlisting withdrawals imports fences movingInAtMs peerlessMove switchedAtMs undivided liveRequests overloads shortages endedDownloads`,
 	"follows from the swarms, so indexSwarms empties and fills it": `
 		watched trials spares downloads listedPeers canaryIndex`,

@@ -55,6 +55,7 @@ func (s *Shard) sweep(unbounded bool) {
 	listedSinceMs, horizonMs := s.frame.Clock.Ago(window.ListedMs(&s.frame.Policy)), s.frame.Clock.Ago(s.frame.Policy.HorizonMs())
 	s.frame.Clock.Forget(horizonMs)
 	s.teller.ForgetBackedUpPercents()
+	s.teller.ExpireSteps(horizonMs)
 	s.sealer.ExpireJudged(horizonMs)
 	records, pages := sweepPeersMax, sweepPagesMax
 	if unbounded {

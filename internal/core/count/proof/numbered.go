@@ -29,6 +29,14 @@ func stepOf(a *model.Announce, h habit) sequence.Step {
 	return step
 }
 
+// ExtraSteps returns how many steps r keeps behind missing numbers, beyond sequence.WaitingMin.
+func (r *Record) ExtraSteps() int {
+	if r.numbers == nil {
+		return 0
+	}
+	return r.numbers.ExtraSteps()
+}
+
 // observeNumbered counts an announce with seq, which needs no receipt.
 func (r *Record) observeNumbered(a *model.Announce, q *request, at Arrival, out *Outcome) {
 	r.series = series{}
@@ -42,6 +50,9 @@ func (r *Record) observeNumbered(a *model.Announce, q *request, at Arrival, out 
 	}
 	if a.Seq > r.numbers.Last() {
 		out.Age = Newest
+	}
+	if at.Crowded {
+		r.numbers.StopGrowing()
 	}
 	rise := r.numbers.Observe(stepOf(a, q.habit), at.NowMs, numberWaitMs(at.Policy), at.Policy)
 	r.paid, out.Inferred = r.paid.plus(Pair{rise.Uploaded, rise.Downloaded}), rise.Opened && a.Event != model.EventStarted

@@ -106,6 +106,8 @@ type Arrival struct {
 	Restored bool
 	// Relaunched says that the announce is the first of a launch whose bytes nobody else can have counted.
 	Relaunched bool
+	// Crowded says that the record may gain no ExtraSteps.
+	Crowded bool
 	// Scratch, if it is given, saves allocations. The record must be encoded before that is used again.
 	Scratch *Scratch
 }

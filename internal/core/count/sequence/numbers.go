@@ -11,6 +11,9 @@ import (
 // WaitingMax bounds the steps behind missing numbers. A stretch of missing numbers usually takes two.
 const WaitingMax = 1536
 
+// WaitingMin is how many a peer may have whatever its member's other peers keep.
+const WaitingMin = 64
+
 // Numbers is what feature level 4 keeps of a peer that sends seq. Its steps are all Exact.
 //
 // No number is forgotten in silence: past WaitingMax the oldest missing ones are given up, and are refused
@@ -25,7 +28,17 @@ type Numbers struct {
 	highestAtMs     int64
 	// level4 keeps that level's tally, in which a run that opens late may count some download twice. It is not stored.
 	level4 bool
+	// stepsMax, if set, takes the place of WaitingMax. It is not stored.
+	stepsMax int
 }
+
+// ExtraSteps returns how many steps it has beyond WaitingMin.
+func (n *Numbers) ExtraSteps() int { return max(0, len(n.gaps.steps)-WaitingMin) }
+
+// StopGrowing allows it no more extra steps than it has.
+func (n *Numbers) StopGrowing() { n.stepsMax = WaitingMin + n.ExtraSteps() }
+
+func (n *Numbers) isOverfull() bool { return len(n.gaps.steps) > cmp.Or(n.stepsMax, WaitingMax) }
 
 // After returns the Numbers of a peer whose announces have all been counted, up to last.
 func After(last Step) *Numbers {
@@ -81,7 +94,7 @@ func (n *Numbers) find(seq uint64) (at int, missing bool) {
 // makeRoom gives up the oldest numbers that are missing in mid-run, since those hardly ever add a byte.
 func (n *Numbers) makeRoom() {
 	steps := n.gaps.steps
-	for i := 2; len(steps) > WaitingMax && i < len(steps)/2; i++ {
+	for i := 2; n.isOverfull() && i < len(steps)/2; i++ {
 		if goesOn(steps[i-2], steps[i-1]) && goesOn(steps[i-1], steps[i]) {
 			n.givenUp, steps[i].First = max(n.givenUp, steps[i].First-1), steps[i-1].First
 			n.gaps.steps = slices.Delete(steps, i-1, i)
@@ -112,7 +125,7 @@ func (n *Numbers) Observe(s Step, nowMs, waitMs int64, policy *model.Policy) Ris
 	}
 	g.fold()
 	n.makeRoom()
-	for len(g.steps) > WaitingMax || len(g.steps) > 0 && g.steps[0].First == g.contiguous.Seq+1 {
+	for n.isOverfull() || len(g.steps) > 0 && g.steps[0].First == g.contiguous.Seq+1 {
 		if g.steps[0].First != g.contiguous.Seq+1 {
 			n.givenUp = max(n.givenUp, g.steps[0].First-1)
 		}

@@ -26,6 +26,8 @@ type Tally struct {
 	askedMs int64
 	// Challenged says that its own redirect only asks whether the client is there, and newID that its peer id is not its record's.
 	Challenged, newID bool
+	// StepsBefore and StepsAfter are the counter's ExtraSteps.
+	StepsBefore, StepsAfter int
 
 	// The rest is all that recording needs of the account. Fetched is its latest downloaded, Timed its counter's
 	// IsTimed, and inDoubt says that it still has its heritage.
@@ -36,6 +38,7 @@ type Tally struct {
 // Conclude follows the count and the price.
 func (t *Tally) Conclude(k *Account) {
 	t.Lacks, t.Fetched = k.Lacks(), k.Latest().Downloaded
+	t.StepsAfter = k.Counter.ExtraSteps()
 	t.Repeating, t.Timed, t.inDoubt = k.Repeating, k.Counter.IsTimed(), k.Heritage.Present
 }
 

@@ -17,6 +17,7 @@ type Teller struct {
 	// BackedUpPercents and deferred are what a restore leaves, up to feature level 5.
 	BackedUpPercents map[frame.Subject]model.Percent // of the downloads that were unfinished in the backup
 	deferred         deferredCharges
+	extraSteps       extraSteps
 
 	counting proof.Scratch
 }
@@ -75,7 +76,10 @@ func (s *Teller) CodeTokens(c *codec.Coder) {
 
 // Sections lists its state from feature level 4 on.
 func (s *Teller) Sections() []codec.Section {
-	return []codec.Section{{Number: 1, Empty: len(s.deferred) == 0, Code: s.deferred.Code}}
+	return []codec.Section{
+		{Number: 1, Empty: len(s.deferred) == 0, Code: s.deferred.Code},
+		{Number: 222, Empty: len(s.extraSteps) == 0, Code: s.extraSteps.Code},
+	}
 }
 
 // KeepOwn drops what belongs to other shards' torrents, and changes nothing in place.
