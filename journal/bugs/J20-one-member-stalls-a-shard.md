@@ -10,4 +10,4 @@
 
 **Tests.** `TestANewClientDecodesFewOfItsMembersLargeAccounts`, `TestATickEndsTheWaitsOfOnlySoManyLargeAccounts`, `TestAMembersAccountsShareAQuotaOfSteps` and `TestAMemberThatFloodsAWindowHasItsClaimsMerged` in `internal/core/torrent`, and `TestALeaderLogsNoMoreThanItCanSoonApply` in `internal/cluster/replica`. In the tester's script 0 of 477 announces are refused, and the slowest takes 0.03 s.
 
-**Cost.** Each claim looks through eight counters, twice if it is not merged. A snapshot has two more sections. A member past its quota of steps has old missing numbers refused sooner.
+**Cost.** Each claim looks through eight counters, twice if it is not merged. `BenchmarkAnnounce/leader`, timed alternately before the quota of steps was added, took 8.25 to 9.05 µs before and 8.74 to 9.65 µs after. The medians differ by 2%, and the sandbox waited at most 0.01 s for its cores. A snapshot has two more sections. A member past its quota of steps has old missing numbers refused sooner.

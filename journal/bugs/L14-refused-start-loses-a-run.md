@@ -12,6 +12,6 @@
 
 **What remains.** Starts are still refused once the surplus is more than all routine announces, after the first 256.
 
-**Tests.** `TestRoutineAnnouncesAreRefusedInThePlaceOfStarts`, `TestStartsAreShedAfterRoutineAnnounces` and `TestLateRepliesInBurstsKeepAStarvedNodesPoolSmall` in `internal/frontend/admit`, and `TestOnlyEventsOfASurplusAreServed` in `internal/frontend`.
+**Tests.** `TestRoutineAnnouncesAreRefusedInThePlaceOfStarts`, `TestStartsAreShedAfterRoutineAnnounces` and `TestLateRepliesInBurstsKeepAStarvedNodesPoolSmall` in `internal/frontend/admit`, and `TestOnlyEventsOfASurplusAreServed` in `internal/frontend`. In the tester's script all 32 totals are right, with a third of the flood refused.
 
 **Cost.** Routine announces are refused sooner while many clients start.
