@@ -89,6 +89,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Overload when the cores are full](overload-and-cores.md) **Superseded in part** by [bounded-surplus](bounded-surplus.md).
 - [Shedding](overload.md)
 - [One member's rate](rate-limit.md)
+- [What one member or one witness machine can cost a shard](one-senders-cost.md)
 - [Lanes and admission](admission.md)
 - [When the network is full](saturated-network.md)
 - [A window for each leader](leader-window.md) **Largely superseded** by [admission](admission.md).
