@@ -29,4 +29,6 @@ One node with 4 million idle peers and 200,000 that trade, 24 shards, on 4 cores
 | `restore` with a budget of 2,000 MiB | 2,190 MiB | 1,649 MiB and 14 s, of which at most 883 MiB were live |
 | `salvage` of that node | | 978 MiB and 19 s, with at most 355 MiB live |
 
+With 25 million idle peers and the same 200,000 that trade, `restore` took 1,706 MiB and 33 s, with at most 889 MiB live. The node had needed 3,807 MiB, and its budget was 7,372. That log was far lighter than the 50,000 announces a second under which 0.7.0 took 11,853 MiB, and the restored cluster was not started.
+
 The collector uses the room that the budget leaves, so the live heap is the figure that matters. I had guessed that the torrent shards would make its peak. They took about 200 MiB. The peaks were 32 segments that were fetched ahead, which are now bounded in bytes, and the member shards. By reading, most of the latter is the archive's buffers, which are bounded.
