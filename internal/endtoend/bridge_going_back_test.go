@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
@@ -75,4 +78,28 @@ func TestLeavingAtAnyStageOfAMoveKeepsTheOldTrackersPeersAndCounts(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestKnownBugASiteThatLeavesPaysItsLastClaimsUnchecked(t *testing.T) {
+	t.Parallel()
+	const invented = 1 << 30
+	b := newSmallSite(t, unit3dSite, 1)
+	var leaving atomic.Bool
+	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		stalled := leaving.Load() && r.Method == http.MethodPatch
+		if stalled {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return stalled
+	})
+	b.moveIn()
+	b.announce(peer{member: 1, hash: id20(1), event: "started"})
+	// The bridge's request to close the cluster comes only after the claim, which no leecher could back.
+	leaving.Store(true)
+	startProcess(t, slices.Concat([]string{localtest.Binary(t)}, b.leaveArgs(), []string{"--yes"})...)
+	b.await("SELECT value FROM lanternhold_marks WHERE name = 'leaving'", "1")
+	b.announce(peer{member: 1, hash: id20(1), uploaded: invented})
+	var ledger api.Member
+	b.awaitMember(1, func(m api.Member) bool { ledger = m; return m.Claimed == invented && m.Pending == 0 })
+	knownbug.ExpectUnsized(t, ledger.Awarded < invented, "%d of %d invented bytes are awarded", ledger.Awarded, invented)
 }
