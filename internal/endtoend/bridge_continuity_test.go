@@ -182,18 +182,21 @@ func TestNexusPHPsNewestRowReplacesOneWhoseDeletionWasNotHeardOf(t *testing.T) {
 
 func TestARedisThatIsBackFromASnapshotIsFilledAgain(t *testing.T) {
 	t.Parallel()
-	b := newQuietSite(t, nexusphpSite, 2)
+	const members = 4 // the last one's row may come twice, and so mend itself
+	b := newQuietSite(t, nexusphpSite, members)
 	b.moveIn()
 	b.announce(peer{member: 1, hash: id20(1)})
 	b.awaitBatch(countsBatch, 1)
 	// A swap with a copy fails no request, like a restart between two of them.
 	const copyAll = "for _, key in ipairs(redis.call('KEYS', '*')) do redis.call('COPY', key, key, 'DB', 3) end return 0"
 	must(t, b.redis.Eval(t.Context(), copyAll, nil).Err())
-	b.announce(peer{member: 2, hash: id20(2)})
-	b.awaitBatch(countsBatch, 2)
+	for id := 2; id <= members; id++ {
+		b.announce(peer{member: id, hash: id20(id)})
+		b.awaitBatch(countsBatch, id)
+	}
 	must(t, b.redis.Do(t.Context(), "SWAPDB", 2, 3).Err())
 	for _, name := range []string{bonusBatch, timesBatch, countsBatch} {
-		b.awaitBatch(name, 2)
+		b.awaitBatch(name, members)
 	}
 }
 
