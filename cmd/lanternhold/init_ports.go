@@ -74,6 +74,8 @@ func (f *portFlags) apply(node *config.Node, host hostFlags) error {
 		node.ACME = &acme.Config{Names: f.ACMEName, Directory: f.ACMEDirectory, Email: f.ACMEEmail, Ports: ports, Dir: dir, FrontEnds: f.ACMEFrontEnds}
 		if slices.Contains(ports, "announce") {
 			plainPort = cmp.Or(plainPort, challengePort)
+		} else if host.AnnouncePort != challengePort && len(f.TrustedProxies) == 0 {
+			return errors.New("the authority checks the name at port 80, so give --announce-port 80, a proxy in --trusted-proxies, or --tls-ports announce,api")
 		}
 	}
 	if plainPort != 0 {

@@ -29,6 +29,7 @@ func TestBadSettingsCreateNothing(t *testing.T) {
 		"the https:// URL":        withPorts(portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: "letsencrypt"}),
 		"is not an address":       withPorts(portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: authority, ACMEEmail: "me"}),
 		"announce, api or both":   withPorts(portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: authority, TLSPorts: []string{"peer"}}),
+		"the name at port 80":     withPorts(portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: authority, TLSPorts: []string{"api"}}),
 		"and so is another port":  withPorts(portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: authority, PlainPort: 2}),
 		"needs TLS":               withPorts(portFlags{PlainPort: 80}),
 		"needs --trusted-proxies": withPorts(portFlags{proxyFlags: proxyFlags{ProxyHeader: port.RealIP}}),

@@ -22,9 +22,8 @@ type places struct {
 	byName map[string]placeReport
 }
 
-type placeReport struct{ storedMs, heardAtMs int64 }
+type placeReport struct{ storedMs, firstHeardAtMs, heardAtMs int64 }
 
-// note dates a place that has no base yet from when it was first heard.
 func (p *places) note(name string, storedMs, nowMs int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -34,7 +33,7 @@ func (p *places) note(name string, storedMs, nowMs int64) {
 	p.expire(nowMs)
 	name = strings.ToValidUTF8(name[:min(len(name), placeBytesMax)], "")
 	if last, known := p.byName[name]; known || name != "" && len(p.byName) < placesMax {
-		p.byName[name] = placeReport{cmp.Or(storedMs, last.storedMs, nowMs), nowMs}
+		p.byName[name] = placeReport{cmp.Or(storedMs, last.storedMs), cmp.Or(last.firstHeardAtMs, nowMs), nowMs}
 	}
 }
 
@@ -42,14 +41,23 @@ func (p *places) expire(nowMs int64) {
 	maps.DeleteFunc(p.byName, func(_ string, last placeReport) bool { return nowMs-last.heardAtMs > placeKeptMs })
 }
 
-// StoredMs returns the last moment that each place can restore, as far as this node was told.
+// StoredMs returns the last moment that each place can restore, as far as this node was told. It is 0 without a base.
 func (f *Followers) StoredMs(nowMs int64) map[string]int64 {
-	f.places.mu.Lock()
-	defer f.places.mu.Unlock()
-	f.places.expire(nowMs)
-	stored := map[string]int64{}
-	for name, last := range f.places.byName {
-		stored[name] = last.storedMs
+	return f.places.moments(nowMs, func(last placeReport) int64 { return last.storedMs })
+}
+
+// BehindSinceMs is StoredMs for an alert. A place without a base is behind since it was first heard.
+func (f *Followers) BehindSinceMs(nowMs int64) map[string]int64 {
+	return f.places.moments(nowMs, func(last placeReport) int64 { return cmp.Or(last.storedMs, last.firstHeardAtMs) })
+}
+
+func (p *places) moments(nowMs int64, of func(placeReport) int64) map[string]int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.expire(nowMs)
+	moments := map[string]int64{}
+	for name, last := range p.byName {
+		moments[name] = of(last)
 	}
-	return stored
+	return moments
 }

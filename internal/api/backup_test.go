@@ -66,7 +66,10 @@ func TestEachPlaceOfABackupHasItsOwnLag(t *testing.T) {
 	for _, route := range []string{logsRoute(5) + "&place=a", logsRoute(7) + "&place=b", logsRoute(0) + "&place=a", logsRoute(0) + "&place=new", logsRoute(9)} {
 		s.want(route, "", http.StatusOK, "")
 	}
-	if got := followers.StoredMs(nowMs); !maps.Equal(got, map[string]int64{"a": 5, "b": 7, "new": nowMs}) || len(followers.StoredMs(nowMs+2*model.DayMs)) > 0 {
+	if got := followers.BehindSinceMs(nowMs); !maps.Equal(got, map[string]int64{"a": 5, "b": 7, "new": nowMs}) {
+		t.Errorf("the alert gets %v", got)
+	}
+	if got := followers.StoredMs(nowMs); !maps.Equal(got, map[string]int64{"a": 5, "b": 7, "new": 0}) || len(followers.StoredMs(nowMs+2*model.DayMs)) > 0 {
 		t.Errorf("got %v", got)
 	}
 }

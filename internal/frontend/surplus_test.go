@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-func TestOnlyEventsOfASurplusAreServed(t *testing.T) {
-	f := start(t)
+// fullPort returns the URL of a port at which every request is surplus.
+func (f *fixture) fullPort(t *testing.T) string {
 	full, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, func(x *port.Exchange) {
 		x.Surplus = true
 		f.server.serve(x)
@@ -16,7 +17,13 @@ func TestOnlyEventsOfASurplusAreServed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer full.Close()
+	t.Cleanup(func() { full.Close() })
+	return "http://" + full.Addr().String()
+}
+
+func TestOnlyEventsOfASurplusAreServed(t *testing.T) {
+	f := start(t)
+	full := f.fullPort(t)
 	f.expect(announce, http.StatusOK, "8:intervali")
 	for _, c := range []struct {
 		target string
@@ -29,7 +36,7 @@ func TestOnlyEventsOfASurplusAreServed(t *testing.T) {
 		{announce + "&event=stopped", http.StatusOK},
 	} {
 		before := f.submitted.Load()
-		response, err := http.Get("http://" + full.Addr().String() + c.target)
+		response, err := http.Get(full + c.target)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -38,4 +45,16 @@ func TestOnlyEventsOfASurplusAreServed(t *testing.T) {
 			t.Errorf("%s: got %d, and submitted: %t", c.target, response.StatusCode, submitted)
 		}
 	}
+}
+
+// Transmission counts failed scrapes with failed announces, and waits longer after each.
+func TestKnownBugRefusedScrapesKeepTransmissionAway(t *testing.T) {
+	f := start(t)
+	full := f.fullPort(t)
+	response, err := http.Get(full + "/scrape/" + passkey + "?info_hash=" + hashA)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = response.Body.Close()
+	knownbug.ExpectUnsized(t, response.StatusCode == http.StatusOK, "a scrape that cannot be served gets status %d", response.StatusCode)
 }

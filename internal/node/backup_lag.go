@@ -22,7 +22,7 @@ func (n *node) backupLag() prometheus.Collector {
 		metrics <- prometheus.MustNewConstMetric(ofAny, prometheus.GaugeValue, age(n.cluster.FollowedToMs()))
 		var places map[string]int64
 		if n.service != nil { // registering comes first
-			places = n.service.Followers.StoredMs(n.service.NowMs())
+			places = n.service.Followers.BehindSinceMs(n.service.NowMs())
 		}
 		if len(places) == 0 {
 			places = map[string]int64{"": 0}

@@ -165,7 +165,9 @@ func certificateWarnings(certificates []Certificate, nowMs int64) (warnings []st
 
 func (b *Backups) warnings(alone bool, nowMs int64) (warnings []string) {
 	for _, place := range slices.Sorted(maps.Keys(b.Places)) {
-		if nowMs-b.Places[place] > followerBehindMs {
+		if b.Places[place] == 0 {
+			warnings = append(warnings, fmt.Sprintf("The continuous backup at %s has no base yet. If that lasts, read its follower's log.", place))
+		} else if nowMs-b.Places[place] > followerBehindMs {
 			warnings = append(warnings, fmt.Sprintf("The continuous backup at %s has nothing after %s. Check its follower.", place, Time(b.Places[place])))
 		}
 	}
@@ -181,7 +183,11 @@ func (b *Backups) warnings(alone bool, nowMs int64) (warnings []string) {
 // Sentences describes the backups.
 func (b Backups) Sentences() (sentences []string) {
 	for _, place := range slices.Sorted(maps.Keys(b.Places)) {
-		sentences = append(sentences, fmt.Sprintf("The continuous backup at %s reaches %s.", place, Time(b.Places[place])))
+		state := "has nothing to restore yet"
+		if storedMs := b.Places[place]; storedMs != 0 {
+			state = "reaches " + Time(storedMs)
+		}
+		sentences = append(sentences, fmt.Sprintf("The continuous backup at %s %s.", place, state))
 	}
 	if len(b.Places) == 0 && b.FollowedToMs != 0 {
 		sentences = append(sentences, fmt.Sprintf("A continuous backup reaches %s.", Time(b.FollowedToMs)))

@@ -50,6 +50,7 @@ func Open(config Config, logger *slog.Logger) (*Keeper, error) {
 	if text, err := os.ReadFile(k.File()); err == nil {
 		k.held, k.stored = k.suitable(text), true
 	}
+	k.resumePause()
 	return k, os.MkdirAll(k.Dir, 0o700)
 }
 

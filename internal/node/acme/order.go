@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/mholt/acmez/v3"
@@ -23,6 +24,8 @@ const (
 	requestTimeout = 30 * time.Second
 	// A failed order is repeated after firstPause, and then after four times as long each time. Let's Encrypt allows five failures in an hour.
 	firstPause, longestPause = 15 * time.Second, time.Hour
+	// askedPauseMax bounds a pause that the authority asks for, so that one wrong reply cannot outlast a certificate.
+	askedPauseMax = day
 	// adviceAsks is how often in a certificate's life the authority is asked whether it must end early: every 7 hours of 90 days.
 	adviceAsks = 300
 )
@@ -31,14 +34,48 @@ const (
 type orders struct {
 	nextAt time.Time
 	pause  time.Duration
+	asked  askedPause
 	// recalled is the digest of a certificate that the authority wants replaced.
 	recalled string
 	adviceAt time.Time
 }
 
+// askedPause is a transport that notes the Retry-After of the authority's refusals, which the library drops.
+type askedPause struct{ until time.Time }
+
+func (p *askedPause) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil || response.StatusCode < http.StatusBadRequest {
+		return response, err
+	}
+	header := response.Header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+		p.until = time.Now().Add(time.Duration(seconds) * time.Second)
+	} else if date, err := http.ParseTime(header); err == nil {
+		p.until = date
+	}
+	return response, nil
+}
+
+// pauseFile has as its time the earliest moment of the next order, so that a node that is restarted keeps the pause.
+func (k *Keeper) pauseFile() string { return filepath.Join(k.Dir, "last-order") }
+
+func (k *Keeper) pauseFor(pause time.Duration) error {
+	k.orders.nextAt = time.Now().Add(pause)
+	return errors.Join(replaceFile(k.pauseFile(), k.heading()), os.Chtimes(k.pauseFile(), time.Time{}, k.orders.nextAt))
+}
+
+// resumePause takes up the pause of an earlier process, unless the authority has changed or the clock was set back.
+func (k *Keeper) resumePause() {
+	text, _ := os.ReadFile(k.pauseFile()) // there may be none
+	if file, err := os.Stat(k.pauseFile()); err == nil && bytes.Equal(text, k.heading()) && time.Until(file.ModTime()) <= askedPauseMax {
+		k.orders.nextAt = file.ModTime()
+	}
+}
+
 func (k *Keeper) client(solver acmez.Solver) *acmez.Client {
 	return &acmez.Client{
-		Client:           &protocol.Client{Directory: k.Directory, HTTPClient: &http.Client{Timeout: requestTimeout}, UserAgent: "lanternhold"},
+		Client:           &protocol.Client{Directory: k.Directory, HTTPClient: &http.Client{Transport: &k.orders.asked, Timeout: requestTimeout}, UserAgent: "lanternhold"},
 		ChallengeSolvers: map[string]acmez.Solver{protocol.ChallengeTypeHTTP01: solver},
 	}
 }
@@ -63,13 +100,8 @@ func (k *Keeper) isDue(ctx context.Context) bool {
 }
 
 func (k *Keeper) order(ctx context.Context, cluster Cluster) {
-	// A node that is restarted again and again keeps the pause too. One that cannot write would waste the certificate.
-	mark := filepath.Join(k.Dir, "last-order")
-	if last, err := os.Stat(mark); err == nil && k.orders.nextAt.IsZero() && time.Since(last.ModTime()).Abs() < firstPause {
-		return
-	}
 	var text []byte
-	err := replaceFile(mark, nil)
+	err := k.pauseFor(firstPause) // a node that cannot write would waste the certificate
 	if err == nil {
 		text, err = k.obtain(ctx, cluster)
 	}
@@ -78,7 +110,12 @@ func (k *Keeper) order(ctx context.Context, cluster Cluster) {
 	}
 	if err != nil {
 		k.orders.pause = min(max(4*k.orders.pause, firstPause), longestPause)
-		k.orders.nextAt = time.Now().Add(k.orders.pause)
+		// A restart ends the node's own longer pauses, since it often follows a repair. It does not end the authority's.
+		if asked := min(time.Until(k.orders.asked.until), askedPauseMax); asked > k.orders.pause {
+			err = errors.Join(err, k.pauseFor(asked))
+		} else {
+			k.orders.nextAt = time.Now().Add(k.orders.pause)
+		}
 		k.logger.Warn("no certificate was issued", "names", k.Names, "error", err, "next_try", k.orders.nextAt)
 		k.mu.Lock()
 		defer k.mu.Unlock()
