@@ -296,6 +296,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 
 ## Tests and promises
 
+- [What the testers of level 7 found, and what they left](testing-level-7.md)
 - [A simulator to judge the verdicts by](simulator.md)
 - [Light peers that share a plan, and what running them showed](swarm.md)
 - [What the fault simulator found](fault-simulator.md)

@@ -1,0 +1,53 @@
+# What the testers of level 7 found, and what they left
+
+Three testers tried 0.7.0: the core with the record checker, the clients and bridges, and the operator's tools. Further ones read the fixes, and tried to break those. Their finds are the L numbers in [`bugs/`](bugs).
+
+Four finds were faults of the fixes themselves: L22 (from J14), L23 (from J24), L26 (from J34) and L28 (from the record of proofs). Each fix had passed its own test and the script that first showed its bug.
+
+## Their scripts
+
+- [`testers-scripts-for-level-7.patch`](patches/testers-scripts-for-level-7.patch) creates a folder for each tester. The scripts build on the earlier testers' helpers, which they do not repeat: `operator` and `storage` need `rig.py` and `world.py` of round 8's operator beside them, and the `send` and `ports` that `more.py` names.
+- [`record-checker-for-level-7.patch`](patches/record-checker-for-level-7.patch) applies to a copy of round 8's record checker.
+
+## Leads that nobody has shown
+
+These come from reading, unless they say otherwise.
+
+**Counting**
+
+- `go test ./internal/core/torrent -oracle-seed 777000 -oracle-histories 12000` draws a Transmission 4 without `tracker id`s whose total is too high. So does 0.7.0.
+- `MergeClaim` mixes the `left` of a flooding member's peers. Its effect on the record of proofs and on own transfers is untried.
+
+**Credit**
+
+- `grant` in `judge/v2/backing.go` bounds late backing by the member's other unbacked bytes, so a claim past the limit on speed may be paid late.
+- Released bytes may earn sure bytes. One try did not show it, and may not have made any bytes sure.
+- Five minutes of unreadable history set a pair's free copies to the cap, which may outlast the mending.
+- With merged holds, late backing of other bytes may lower a denial, or pay later holds.
+- Departures are swept after 2,560 windows, and denials are not. A later revocation may pay that torrent's other holds.
+- Denials made at level 6 name no bytes. After the switch, a revocation paid other holds for 7 of 24 members in a mixed run on real processes.
+- An honest member that restarts its client, or runs a second one, may get a miss during an outage of the witnesses.
+- A revoked machine's false pieces, a refused peer or `port=0` may pass as unasked. The last paid in one real run of two.
+
+**Backups and the status**
+
+- `Outbox.Discard` in a salvage drops findings that the member shard has not had, and `--allow-gaps` may lose shelved ones.
+- A restore of a backup that is over three days old may judge its inbox without waiting for any shard.
+- A delivery that skips a member shard which it has given up on returns no error, so the status may never name that step.
+- Two single failures of a step that are hours apart, with no try between, count as a lasting one.
+
+## Not tried
+
+- Expiry of held bytes after real days, and wrong clocks on front-end nodes, followers and certificates.
+- The checker's profiles `three`, `replicas`, `zones`, `wild`, `overload`, `shards` and `witnesses`.
+- qBittorrent and Deluge, real clients under an HTTPS overload, and a restore in the middle of `bridge leave`.
+- J5, J6, J19 and J20 to J22 were only read by a tester who had not written them. Nobody but their author has tried the console's fixes, or S8, J36, J39 and J40.
+
+## Changed tests
+
+A tester who wrote none of them judged each. Most are as strict as before. These are not, or were doubted:
+
+- `snapshot_transfers_test.go` runs at levels 6 and 7, which both send files. So the packed transfer meets cuts and deaths only in the simulator.
+- The replica's model no longer has the swap of level 6, and no test shows that the messages of level 7 stay unsent at level 6. The held upgrade in `.ci/run` runs beside the real 0.7.0.
+- A follower that is reachable but slow has no case in the test that replaced `TestTheLogsTailServesSlowAndRestartingFollowers`.
+- `TestGhostsSeedersArePaid` and the case `ring-known` pool several seeds in place of one, under the same limits. See [the record of proofs](proof-records.md).
