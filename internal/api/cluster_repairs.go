@@ -326,14 +326,15 @@ func diskIsNeeded(status *overview.Status, node roster.NodeID) bool {
 	})
 }
 
-// lostShards names the groups in which half the voters or more answer, and have no data.
+// lostShards names the groups in which half the voters or more answer and have no data, or whose only voter has an older disk.
 func lostShards(status *overview.Status) (names []string) {
 	for _, group := range status.Groups {
 		voters, possible := votersOf(&group, func(r overview.MemberStatus) bool {
 			answers := slices.ContainsFunc(status.Nodes, func(n overview.NodeStatus) bool { return n.ID == r.Node && n.Reachable && !n.DiskFull })
 			return !answers || r.Trust != overview.Missing && r.Trust != overview.Empty
 		})
-		if group.Leader == 0 && voters > 0 && 2*possible <= voters {
+		_, behind := votersOf(&group, func(r overview.MemberStatus) bool { return r.Trust == overview.BelowFloor })
+		if group.Leader == 0 && (voters > 0 && 2*possible <= voters || voters == 1 && behind == 1) {
 			names = append(names, group.Name)
 		}
 	}

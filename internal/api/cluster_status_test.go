@@ -43,6 +43,7 @@ func TestOnlyALostMajorityIsToldToRestore(t *testing.T) {
 		"one wiped":             {leaderless(overview.Current, overview.Recovering, overview.Missing), false},
 		"one wiped, one away":   {oneAway, false},
 		"the only one wiped":    {onlyOne, true},
+		"the only one old":      {leaderless(overview.BelowFloor), true},
 		"the only one in doubt": {leaderless(overview.Recovering), false},
 	} {
 		repairs := new(Service).RepairsFor(&c.status)

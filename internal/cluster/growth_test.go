@@ -246,3 +246,27 @@ func TestAnEmptyNodeListsTheNodesThatItCouldCopyFrom(t *testing.T) {
 		}
 	})
 }
+
+func TestALoneVoterThatIsBehindItsSecondNodeTakesNoVouch(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		r, oldDisk := besideASecondNode(t), filepath.Join(t.TempDir(), "copy")
+		r.kill(0)
+		must(t, os.CopyFS(oldDisk, os.DirFS(r.configs[0].DataDir)))
+		r.start(0)
+		r.start(1)
+		r.count(1, 10)
+		time.Sleep(3 * time.Second)
+		r.kill(0)
+		r.configs[0].DataDir = oldDisk
+		r.start(0)
+		for range 50 {
+			if time.Sleep(200 * time.Millisecond); r.viewOf(0, 0).NeedsVouch {
+				t.Fatal("the status asks for a vouch")
+			}
+		}
+		r.node(0).ConfirmMove()
+		if r.node(0).Vouch() == nil {
+			t.Error("the vouch is taken")
+		}
+	})
+}

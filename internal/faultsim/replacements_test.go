@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 func TestReplacingSeeds(t *testing.T) {
@@ -176,5 +177,30 @@ func TestANodeThatRestartsOnAFullDiskIsNotSuspended(t *testing.T) {
 		s.expect(s.nodes[0].statusOf(full).Dead && s.total("voters_suspended") == 0, "%d voters are suspended", s.total("voters_suspended"))
 		full.kill()
 		full.diskFull = false
+	})
+}
+
+// A node of the last release would begin the child without it, and leave the swap without it.
+func TestNoSuspensionIsHandedOnAtFeatureLevel6(t *testing.T) {
+	suspendedIn := func(n *node, test func(replica.GroupStatus) bool) bool {
+		return slices.ContainsFunc(n.process.host.Status().Groups, func(g replica.GroupStatus) bool {
+			return test(g) && slices.ContainsFunc(g.Replicas, func(m replica.MemberStatus) bool { return m.Suspended })
+		})
+	}
+	playOutlivedAt(t, levelSwitch{model.Level6, model.Level6}, func(p partners) {
+		p.split()
+		child := func(g replica.GroupStatus) bool { return g.Name == "torrent-1" }
+		p.expect(!suspendedIn(p.a, child) && !suspendedIn(p.b, child), "the child begins with a suspension")
+		p.sleep(3 * time.Second)
+		swaps := func(g replica.GroupStatus) bool {
+			return slices.ContainsFunc(g.Replicas, func(m replica.MemberStatus) bool { return m.Joining })
+		}
+		p.dead.disk = newDisk()
+		p.dead.start()
+		for range 300 {
+			p.sleep(5 * time.Millisecond)
+			p.expect(!suspendedIn(p.a, swaps), "a suspension lasts through a swap")
+		}
+		p.expect(p.total("swaps_ended") > 0, "no swap has ended")
 	})
 }

@@ -14,6 +14,7 @@ const (
 	suspends
 	reinstates
 	beginsSwap
+	beginsLevel6Swap // which ends a suspension
 	endsSwap
 )
 
@@ -76,8 +77,9 @@ func (e modelEntry) encode(index uint8) *raftpb.Entry {
 		kind, change = raftpb.EntryConfChange, &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), NodeId: subject}
 	case reinstates:
 		kind, change = raftpb.EntryConfChange, &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum()}
-	case beginsSwap:
-		change = &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Context: []byte(keepsSuspension), Changes: []*raftpb.ConfChangeSingle{
+	case beginsSwap, beginsLevel6Swap:
+		context := map[entryKind][]byte{beginsSwap: []byte(keepsSuspension)}[e.kind]
+		change = &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Context: context, Changes: []*raftpb.ConfChangeSingle{
 			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(changeID(newcomer)))}, {Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: subject},
 		}}
 	case endsSwap:

@@ -266,7 +266,9 @@ func (m *historyModel) propose(s *historyState, i int) {
 				add(suspends, j, func(b *historyBudget) *uint8 { return &b.suspensions })
 			}
 			if !members.votes(changeID(newcomer)) {
-				add(beginsSwap, j, func(b *historyBudget) *uint8 { return &b.swaps })
+				for _, kind := range []entryKind{beginsSwap, beginsLevel6Swap} {
+					add(kind, j, func(b *historyBudget) *uint8 { return &b.swaps })
+				}
 			}
 		}
 	}

@@ -52,6 +52,24 @@ func (h *Host) noticeFork() {
 	h.doubtReplicas()
 }
 
+// forkedHeirIn returns the voter, if any, that a fork would have in a shard that was split off since. It never makes
+// that replica, so it answers for it, as one that has forgotten everything and stores no fence.
+func (h *Host) forkedHeirIn(g *group) ID {
+	if !h.forked || g.replica != nil && g.replica.trust() != Empty {
+		return 0
+	}
+	if ancestor, _ := h.nearestAncestor(g); ancestor != nil && ancestor.replica != nil {
+		return ancestor.replica.heirIn(g)
+	}
+	return 0
+}
+
+// behindItsLearner reports whether the replica is a lone voter that lacks a committed entry. A lone voter commits on its own disk, so that is an older copy.
+func (r *replica) behindItsLearner() bool {
+	members := &r.group.members
+	return members.lone() && members.votes(r.state.ID) && r.trust() == BelowFloor
+}
+
 // IsASpentFork reports whether the disk is a fork whose answers are no longer needed. The node should then start again on an empty store.
 func (h *Host) IsASpentFork() bool {
 	return h.forked && !slices.ContainsFunc(h.groups, func(g *group) bool { return !h.served(g) })

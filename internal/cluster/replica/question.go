@@ -149,6 +149,11 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 		h.answerFromFullDisk(g, blank)
 		return
 	}
+	if heir := h.forkedHeirIn(g); heir != 0 {
+		blank.From, blank.Members, blank.fencing = heir, g.members, false
+		h.addToFrame(from.id, &blank)
+		return
+	}
 	if h.answersFromMemory() {
 		h.answerFromHungDisk(g, blank)
 		return

@@ -233,6 +233,9 @@ func (h *Host) knownToBeACopy() error {
 	if h.forked {
 		return errLedAlone
 	}
+	if slices.ContainsFunc(h.groups, func(g *group) bool { return g.replica != nil && g.replica.behindItsLearner() }) {
+		return fsm.Refuse(fsm.Conflict, "another node has acknowledged writes that this disk lacks, so it is an older copy; salvage that node's disk, or restore a backup")
+	}
 	// A finding from before this run yields, so that the operator can go on without a backup that is lost.
 	behind := slices.DeleteFunc(h.groupsBehindBackup(), func(name fsm.Group) bool { return !h.groupByName[name].replica.recovery.heardBackup })
 	if len(behind) > 0 {

@@ -168,6 +168,9 @@ func (h *Host) needsVouch(g *group, member MemberStatus) bool {
 	if !member.Voter || !waits && (member.Trust != Recovering || !h.stalled(g)) {
 		return false
 	}
+	if g.members.lone() && member.Trust == BelowFloor {
+		return false // See behindItsLearner.
+	}
 	if r := g.replica; g.members.lone() && r != nil && r.state.ID == g.members.Voters[0] {
 		// If it waits for a node that its disk does not know, that disk may well be old.
 		silent, known := r.silentPeers(), nodesOf(g.members.all())

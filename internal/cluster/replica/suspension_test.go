@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A voter with its own suspension in its log could be elected by a partner that lacks it, and then commit with that one alone.
@@ -35,6 +36,18 @@ func TestASuspensionIsEncodedBesideASwap(t *testing.T) {
 		var out membership
 		if err := codec.Decode(codec.Encode(&in), &out); err != nil || out.Suspension != in.Suspension || len(out.Outgoing) != len(outgoing) || len(out.Learners) != 0 {
 			t.Errorf("%+v became %+v: %v", in, out, err)
+		}
+	}
+}
+
+func TestSilencesAreToldOnlyFromFeatureLevel7(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.nodes[2].queue = func(roster.NodeID, int, func()) {}
+	c.run(5*time.Second, tickInterval)
+	for level, want := range map[model.Level]int{model.Level6: 0, model.Level7: 1} {
+		c.nodes[0].config.Level = level
+		if told := c.nodes[0].describeSelf(1).Silences; len(told) != want {
+			t.Errorf("at level %d it tells %v", level, told)
 		}
 	}
 }
