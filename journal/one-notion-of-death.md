@@ -68,3 +68,4 @@ The model now has the swap beside a suspension. No search got past the suspensio
 None loses an entry. The search finds a fault if C counts during the swap (79,350 states), if B alone clears A beside the swap's end (277,193), and if D waives by itself (2,881,291, which is too slow to keep).
 
 `TestReplacingSeeds` harms a survivor within milliseconds of a swap or a split beside a dead voter, and beside a hung disk that comes back at any time.
+After the fix of the wrong guess above, 6,250 new seeds passed and none failed: 4,250 of that sweep, and 2,000 of `TestOutlivingSeeds`. The aim was 10,000, for which four cores had no time. Another 1,200 had passed before that fix.

@@ -62,8 +62,11 @@ type OutboxWatch struct {
 
 	// NowMs tells the time that replies state. The default is the system clock.
 	NowMs func() int64
+	// Store, if set, names the node's data directory. That changes when a fork is set aside, whose batch numbers are not the cluster's.
+	Store func() uint64
 
 	mu         sync.Mutex
+	store      uint64
 	watermarks *pipeline.Watermarks // on the scale of sinceStartMs
 	probes     map[fsm.Group]*probe
 	readAt     time.Time
@@ -125,6 +128,7 @@ func (w *OutboxWatch) Run(ctx context.Context) {
 func (w *OutboxWatch) refresh() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.forgetOtherStore()
 	every := marksEvery
 	if time.Since(w.readAt) > watchFor {
 		every = watchIdleEvery
@@ -137,6 +141,18 @@ func (w *OutboxWatch) refresh() {
 			w.ask(destination, every/4)
 		}
 	}
+}
+
+// forgetOtherStore needs mu.
+func (w *OutboxWatch) forgetOtherStore() {
+	if w.Store == nil {
+		return
+	}
+	store := w.Store()
+	if w.store != 0 && store != w.store {
+		w.watermarks = pipeline.NewWatermarks(w.layout())
+	}
+	w.store = store
 }
 
 // ask sends a shard its question, unless one is open or was sent within the gap. It needs mu.

@@ -49,6 +49,10 @@ func (n *node) newService(token string) *api.Service {
 	consumers.WithLabelValues(api.StreamFeed).Set(0)
 	n.metrics.MustRegister(backedUp, consumers, n.backupLag())
 	outboxes := api.NewOutboxWatch(n.cluster, n.layout, n.directory.Policy)
+	outboxes.Store = func() uint64 {
+		_, store := n.cluster.Identity()
+		return store
+	}
 	outboxes.NowMs = n.cluster.NowMs
 	return api.New(api.Config{
 		Cluster: n.cluster, Routine: n.cluster.Routine(), Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
