@@ -10,4 +10,4 @@
 
 **Cost.** An idle node asks its Host twice a second whether a snapshot has come.
 
-**Test.** `TestANodeThatHasRunForLongRefillsTheTailsOfShardsThatMoveToIt` in `internal/cluster`.
+**Test.** `TestANodeThatHasRunForLongRefillsTheTailsOfShardsThatMoveToIt` in `internal/cluster`. The tester's script passes.

@@ -67,7 +67,7 @@ func (a *absence) end(snapshots uint64) {
 	for _, n := range a.nodes {
 		n.queue = nil
 	}
-	a.run(40*time.Second, tickInterval)
+	a.run(5*time.Second, tickInterval)
 	applied := a.away.groupByName[shard].stateMachine.(*tally).commands
 	if installed := a.away.counters[snapshotsInstalled]; applied != a.commands || installed != snapshots {
 		a.t.Errorf("the node that was away has %d of %d commands, and needed %d snapshots", applied, a.commands, installed)
@@ -127,6 +127,21 @@ func TestAFollowerIsKeptWhatItLacksWhileThatIsLessThanASnapshot(t *testing.T) {
 				t.Errorf("%d entries are kept for nobody", a.onDisk())
 			}
 		})
+	}
+}
+
+func TestASlowFollowerIsKeptMoreThanAnAbsentOne(t *testing.T) {
+	a := newAbsence(t)
+	a.end(0)
+	a.away.unsynced = []func(){} // It answers, and acknowledges nothing.
+	const commands = keptMultiplier*unitBytes/commandBytes - 2
+	a.log(commands)
+	if a.snapshot(); a.onDisk() < commands {
+		t.Errorf("%d of the %d entries that it lacks are kept", a.onDisk(), commands)
+	}
+	a.log(3)
+	if a.snapshot(); a.onDisk() > 0 {
+		t.Errorf("%d entries are kept past the limit", a.onDisk())
 	}
 }
 
