@@ -29,6 +29,12 @@ Three faults of 0.7.0 showed only once a node held 128 MiB of entries, and thous
 | Buffers are never crowded | `TestManyBuffersAreBoundedTogether` |
 | The short path ignores a spent token | `TestALeecherBesideItsMembersSpentTokenTakesTheLongWay`. The guard stays: the long way marks that client as one that pays. |
 
+## Seeds
+
+4,000 new seeds ran with tiny constants, in 16 builds: 100000 to 102749 at one commit, and 102750 to 103999 at a later one. The aim was 10,000. A seed takes over a second of a core, and four shared cores had about half an hour.
+
+None lost an acknowledged announce. Three failed: the two above, and one in which a mend lost entries that a snapshot covered whose record was not synced yet, so that the status showed no damage for the time of that sync. `TestLostEntriesCountUntilTheSnapshotThatCoversThemIsOnRecord` has that order.
+
 ## Limits
 
-The simulator puts old disks back, but takes no backup and restores none.
+The simulator puts old disks back, but takes no backup and restores none. That each constant is really crossed in its builds was not measured, and cold records in particular may need a longer run.

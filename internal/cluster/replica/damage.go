@@ -33,7 +33,15 @@ func (h *Host) EntriesLost(group fsm.Group, through uint64) {
 	if r.log.unstore(through); through > r.state.Snapshot.Index {
 		h.env.Logger.Error("entries of the log are lost, and a snapshot will replace them", "shard", group.String(), "through", through)
 		r.markDamaged()
+	} else {
+		r.mendAtSync() // The Log may not have that snapshot's record yet.
 	}
+}
+
+// mendAtSync has the replica count as damaged until all that it has saved is durable.
+func (r *replica) mendAtSync() {
+	r.mending++
+	r.host.afterSync(func() { r.mending-- })
 }
 
 func (r *replica) markDamaged() {

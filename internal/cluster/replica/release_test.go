@@ -174,6 +174,20 @@ func TestReplicasThatAllLoseEntriesSaySoAndSaveThemselves(t *testing.T) {
 	}
 }
 
+func TestLostEntriesCountUntilTheSnapshotThatCoversThemIsOnRecord(t *testing.T) {
+	a := newAbsence(t)
+	a.log(100)
+	a.leader.unsynced = []func(){}
+	a.snapshot()
+	if a.leader.EntriesLost(shard, 50); !a.leader.replica().impaired() {
+		t.Error("a restart would find a gap, and the status does not say so")
+	}
+	a.leader.inputs, a.leader.unsynced = append(a.leader.inputs, a.leader.unsynced...), nil
+	if a.run(2*tickInterval, tickInterval); a.leader.replica().impaired() {
+		t.Error("it still counts as damaged")
+	}
+}
+
 func TestNoReplicaIsGivenUpWhenAllSnapshotsAreSpoiltAtOnce(t *testing.T) {
 	c := newTestCluster(t, 1)
 	for _, n := range c.nodes {

@@ -75,8 +75,8 @@ type replica struct {
 	// damaged is set if its files failed a check although it still runs from memory.
 	damaged   bool
 	damagedAt time.Duration
-	// mending is set from then until the record of the snapshot that replaces them is synced.
-	mending bool
+	// mending counts the syncs that must end before a snapshot has replaced what was damaged.
+	mending int
 	retired bool
 	// caughtUp is set once it has been level with its leader. See Host.catchUp.
 	caughtUp bool

@@ -144,8 +144,8 @@ func (r *replica) compact(point checkpoint) {
 	r.state.Snapshot, r.snapshots.wanted = point, point.Index < r.snapshots.through
 	r.shortenLog()
 	if r.damaged {
-		r.damaged, r.mending = false, true
-		h.afterSync(func() { r.mending = false })
+		r.damaged = false
+		r.mendAtSync()
 	}
 	r.pruneAfterSync()
 }
@@ -176,7 +176,7 @@ func (r *replica) restore(index uint64) {
 
 // impaired reports whether the replica could not rebuild another, and so should not lead.
 func (r *replica) impaired() bool {
-	return r.damaged || r.mending || !r.host.env.Snapshots.HasHistory(r.group.name)
+	return r.damaged || r.mending > 0 || !r.host.env.Snapshots.HasHistory(r.group.name)
 }
 
 // note goes with a snapshot's stream, and stands for Raft's MsgSnap.
