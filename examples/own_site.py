@@ -100,8 +100,11 @@ def send_members(tracker: Tracker, rows: list[tuple[int, str, int]]) -> list[int
             return send_members(tracker, rows[: len(rows) // 2]) + send_members(tracker, rows[len(rows) // 2 :])
         member = rows[0][0]
         print(f"member {member} is not registered: {refusal}", file=sys.stderr)
-        if member > 0:  # its last passkey must not go on working, and may be another member's by now
+        try:  # its last passkey must not go on working, and may be another member's by now
             tracker.call("PATCH", f"/v1/members/{member}", {"passkey": secrets.token_hex(16), "disabled": True})
+        except Refused as again:
+            if again.status not in (400, 404):  # an erased member has no passkey left
+                raise
         return [member]
     return []
 

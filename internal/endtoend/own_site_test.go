@@ -143,6 +143,11 @@ func TestTheExampleSiteKeepsUpWithManyMembersAndStopsIfItsDatabaseForgetsOne(t *
 		t.Errorf("the audit log has %d entries (%v)", strings.Count(string(log), `"action"`), err)
 	}
 
+	// An erased member's row is refused for good, and holds up no other.
+	_, err := api.EraseMember.Call(t.Context(), s.api, &api.MemberRef{ID: 3})
+	must(t, err)
+	o.sql("UPDATE users SET enabled = 0 WHERE id = 3")
+	example.awaitLog("member 3 is not registered")
 	o.sql("UPDATE users SET passkey = printf('x%031d', 3 - id) WHERE id <= 2")
 	awaitOwner(fmt.Sprintf("x%031d", 1), 2)
 	awaitOwner(fmt.Sprintf("x%031d", 2), 1)
