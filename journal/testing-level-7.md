@@ -2,7 +2,7 @@
 
 Three testers tried 0.7.0: the core with the record checker, the clients and bridges, and the operator's tools. Further ones read the fixes, and tried to break those. Their finds are the L numbers in [`bugs/`](bugs).
 
-Four finds were faults of the fixes themselves: L22 (from J14), L23 (from J24), L26 (from J34) and L28 (from the record of proofs). Each fix had passed its own test and the script that first showed its bug.
+These finds were faults of the fixes themselves: L22 (from J14), L23 (from J24), L26 (from J34), L27 and L29 (from J2), and L28 (from the record of proofs). L24, L25 and L30 were what a fix had left. Each fix had passed its own test and the script that first showed its bug.
 
 ## Their scripts
 

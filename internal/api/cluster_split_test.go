@@ -1,13 +1,17 @@
 package api_test
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/replay"
 )
 
@@ -69,4 +73,17 @@ func TestAFeedCursorOutlivesARestoreIntoMoreMemberShards(t *testing.T) {
 	s.want("GET /v1/feed?after="+cursor, "", 400, "is not a cursor")
 	s.Restores.Add(1)
 	s.want("GET /v1/feed?after="+cursor, "", 200, `"claimed":1048576`)
+}
+
+func TestNoSplitMakesAShardWhoseBatchesWouldPassForRepeats(t *testing.T) {
+	s := start(t)
+	shards := s.Engine.Layout().TorrentShards
+	// As after an earlier release's salvage, which left a member shard its cursor for a lost shard.
+	lost := outbox.Batch{Source: fsm.NewGroup(fsm.KindTorrent, 2*shards), Seq: 1}
+	if _, err := ledger.Deliver.Call(s.Engine.Caller(), s.Engine.Layout().MemberGroup(1), &lost); err != nil {
+		t.Fatal(err)
+	}
+	const route = "PUT /v1/cluster/torrent-shards"
+	s.want(route, fmt.Sprintf(`{"torrent_shards":%d}`, 4*shards), http.StatusConflict, "restore it")
+	s.want(route, fmt.Sprintf(`{"torrent_shards":%d}`, 2*shards), http.StatusServiceUnavailable, "") // it reaches the roster, which this site lacks
 }

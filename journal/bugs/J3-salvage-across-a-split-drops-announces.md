@@ -11,3 +11,13 @@
 **Cost.** Such a salvage forgets the counters of both halves, as it does for any copy that ends before a member shard's snapshot.
 
 **Tests.** `TestASalvageAcrossSplitsCountsEveryLaterByteOnce` in `internal/backup`. [The list of what outlives a restore](../what-outlives-a-restore.md) has the other counters.
+
+## L30: a cluster that 0.7.0 had restored kept the cursor
+
+**Found by** the tester of this fix, on real processes. Such a cluster was upgraded and then split, and counted 32 of 64 MiB.
+
+**Cause.** Only a restore deletes the cursor, and this cluster's restore was over.
+
+**Fix.** A split is refused if a member shard has a cursor for one of the shards that it would make, and the message names the repair. Deleting the cursor in the running cluster would be kinder. It needs a mark in the child's first batch and in the ledger, since a late deletion would count that child's batches twice. A cluster that has already split again under 0.7.0 has dropped those batches for good.
+
+**Test.** `TestNoSplitMakesAShardWhoseBatchesWouldPassForRepeats` in `internal/api`.
