@@ -36,8 +36,20 @@ These come from reading, unless they say otherwise.
 - A delivery that skips a member shard which it has given up on returns no error, so the status may never name that step.
 - Two single failures of a step that are hours apart, with no try between, count as a lasting one.
 
+## What the fixes left, without a test that shows it
+
+- `replaceLog` leaves a child shard's files on the disk.
+- After a restore, the feed repeats a whole day's transfers.
+- A site west of UTC gets UTC until a member visits, and leech time is missed while no bridge runs (S40).
+- L10 remains for new upload on the same torrent, and in the example.
+- The feed cannot tell apart two clusters that both had members before level 7 (J52).
+- A lone node that has lost its disk is still told to start a backup, below its repair (J37).
+- With J21's script a node peaks at 582 MiB, over its budget of 512.
+
 ## Not tried
 
+- Restores in the simulator, and a returning follower's catch-up from a long log at full size.
+- The new `bridge_{continuity,locks,seeders,losses}_test.go` are not in the list that `.ci/run` tries on MySQL.
 - Expiry of held bytes after real days, and wrong clocks on front-end nodes, followers and certificates.
 - The checker's profiles `three`, `replicas`, `zones`, `wild`, `overload`, `shards` and `witnesses`.
 - qBittorrent and Deluge, real clients under an HTTPS overload, and a restore in the middle of `bridge leave`.
@@ -48,6 +60,6 @@ These come from reading, unless they say otherwise.
 A tester who wrote none of them judged each. Most are as strict as before. These are not, or were doubted:
 
 - `snapshot_transfers_test.go` runs at levels 6 and 7, which both send files. So the packed transfer meets cuts and deaths only in the simulator.
-- The replica's model no longer has the swap of level 6, and no test shows that the messages of level 7 stay unsent at level 6. The held upgrade in `.ci/run` runs beside the real 0.7.0.
-- A follower that is reachable but slow has no case in the test that replaced `TestTheLogsTailServesSlowAndRestartingFollowers`.
+- The replica's model no longer has the swap of level 6. Two new tests pin what that level does not send, and the held upgrade in `.ci/run` runs beside the real 0.7.0.
+- The tight simulator looks for gaps in a node's logs, where it first counted damaged replicas. It would miss one that is given up for its snapshot.
 - `TestGhostsSeedersArePaid` and the case `ring-known` pool several seeds in place of one, under the same limits. See [the record of proofs](proof-records.md).
