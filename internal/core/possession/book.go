@@ -77,10 +77,10 @@ func (b *Book) Fail(member model.MemberID, host model.HostID, pending Pending, n
 	}
 }
 
-// Stop notes that one of a member's peers has left, within an interval of a claim that is not sealed yet.
-func (b *Book) Stop(member model.MemberID, nowMs int64) {
+// Exclude notes a time in which a member could not be asked, so that no unsealed claim takes it for a chance.
+func (b *Book) Exclude(member model.MemberID, during model.Period, nowMs int64) {
 	r := b.records[member]
-	r.stops = model.Period{FromMs: cmp.Or(r.stops.FromMs, nowMs), ToMs: nowMs}
+	r.stops = model.Period{FromMs: min(cmp.Or(r.stops.FromMs, during.FromMs), during.FromMs), ToMs: max(r.stops.ToMs, during.ToMs)}
 	r.atMs = max(r.atMs, nowMs)
 	b.put(member, &r)
 }

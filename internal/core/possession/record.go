@@ -65,7 +65,7 @@ type record struct {
 	// offered is the most that a piece would have vouched for at a time when the member could be asked. It is at most twice
 	// the bytes of that time, since those were its weight in the planner's draw.
 	offered int64
-	// stops spans the times at which it has left since its last sealed claim, or is zero.
+	// stops spans the times in which it could not be asked since its last sealed claim, or is zero.
 	stops model.Period
 	// beyondReach is set if no witness could have been sent to it when its bytes last rose.
 	beyondReach bool

@@ -55,11 +55,10 @@ func (q *windowQueue) freeClaimsIn(from, to int) iter.Seq[*evidence.Claim] {
 	}
 }
 
-// NoteStop follows a peer's stopped, given its last claim. A seeder's makes no claim, and may be repeated to look like a stay.
-func (b *Buffer) NoteStop(member model.MemberID, last ClaimID, nowMs int64, policy *model.Policy) {
-	claim, unsealed := b.Claim(last)
-	if unsealed && claim.DownPercent.Millionths() < model.Million && nowMs-claim.ToMs < policy.IntervalMs && b.hasFreeProgress() {
-		b.proofs.Stop(member, nowMs)
+// NoteStop follows a stopped of any of a member's peers. A seeder's makes no claim, and may be repeated to look like a stay.
+func (b *Buffer) NoteStop(member model.MemberID, nowMs int64) {
+	if b.hasFreeProgress() {
+		b.proofs.Exclude(member, model.Period{FromMs: nowMs, ToMs: nowMs}, nowMs)
 	}
 }
 
@@ -118,7 +117,7 @@ func (b *Buffer) SealProofs(d *Draft, stayOf func(model.MemberID, model.Period) 
 	})
 }
 
-// occupiedSeeders returns the times in which members could get no request, since an audit of their seeding awaited their
+// occupiedSeeders returns the times in which members could get no request, since an earlier audit awaited their
 // announce. One that reports a download just then, and falls silent, has chosen not to be asked.
 func (b *Buffer) occupiedSeeders(d *Draft) map[model.MemberID]model.Period {
 	occupied := map[model.MemberID]model.Period{}
@@ -139,7 +138,7 @@ func (b *Buffer) occupiedSeeders(d *Draft) map[model.MemberID]model.Period {
 		open(&b.drawn[i].Assignment)
 	}
 	for _, a := range b.audits {
-		if a.Kind != model.AuditPossession && a.trial.ToMs == 0 && b.witnessLeft(a) {
+		if (a.Kind != model.AuditPossession || a.trial.Verified > 0) && a.trial.ToMs == 0 && b.witnessLeft(a) {
 			open(&a.Assignment)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 var (
 	pairedScenarios = flag.String("paired", "crowd-proxies", "the scenarios of the BenchmarkAgainst ones, with commas between")
+	pairedQuiet     = flag.Duration("paired-quiet", 0, "how long before its end a community has no more releases")
 	pairedSeeds     = flag.Uint64("paired-seeds", 4, "how many seeds it plays, from -seed up")
 )
 
@@ -31,6 +32,7 @@ func benchmarkAgainst(b *testing.B, founding func(windowMs, intervalMs int64) mo
 			}
 			job, seeds := Job{Scenario: scenario, Audits: true, paired: true}, Seeds{*communitySeed, *pairedSeeds}
 			job.Scenario.Members, job.Scenario.DurationMs = 3000, 2*model.DayMs
+			job.Scenario.QuietMs = pairedQuiet.Milliseconds()
 			if !strings.HasPrefix(name, "storm") {
 				job.Scenario.Members, job.Scenario.WitnessHosts, job.BarMembers = 400, 12, 400_000
 			}

@@ -107,3 +107,20 @@ func TestTheTrackersOwnFaultsNeitherShortHonestMembersNorPayInventions(t *testin
 		})
 	}
 }
+
+// Its members are the twins of the honest ones that nobody asked, until their first miss.
+func TestKnownBugInventionsThatNobodyAsksAboutArePaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	scenario, err := simulate.Find("spent-budget+ring-known")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 400, 2*model.DayMs
+	runs, err := NewSuite(Seeds{First: 1, Count: 6}.Jobs(Job{Scenario: scenario, Audits: true})).Run(t.Context(), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	paid := liarsOf(runs).fake.percent()
+	knownbug.Expect(t, paid, knownbug.Bound[float64]{Right: 10, Worst: 50}, "%.1f%% of the fake bytes are paid", paid)
+}

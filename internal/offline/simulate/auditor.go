@@ -205,6 +205,7 @@ func (a *auditor) carryOut(v *witness, task *model.Task) *peer {
 	}
 	policy := a.engine.Directory().Policy()
 	p.session.probe, p.session.draws = task.Kind == model.AuditProbe, policy.Follows(model.DrawnPieces)
+	p.session.tellsOfStop = policy.Follows(model.ProofRecords)
 	if task.IsTour() && p.session.toured == nil {
 		p.session.toured, p.session.stoodIn = map[*peer]int64{}, map[*peer]int64{}
 	}

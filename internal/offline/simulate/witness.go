@@ -53,6 +53,8 @@ type session struct {
 	probe  bool
 	// draws is set if it reports no piece of a peer until that has sent one that the witness drew, which takes an unchoke. A tour also reports a stand-in.
 	draws bool
+	// tellsOfStop is set if it says that the run's end has stopped it, as a real one does. Only from level 7 does that change who is paid.
+	tellsOfStop bool
 	// toured is set on a tour, and holds what each peer has sent of the piece that ends its visit. stoodIn holds what it has sent of a stand-in.
 	toured, stoodIn map[*peer]int64
 	// forged goes into the next report.
@@ -255,7 +257,8 @@ func (w *world) tend(p *peer) bool {
 	event := p.witnessEvent()
 	event.Report = &model.WitnessReport{
 		Seq: p.session.seq, Period: model.Period{FromMs: p.session.reportedMs, ToMs: w.nowMs}, Final: final,
-		CutOff: final && *p.witness.connectedAtMs < p.session.beganMs,
+		Hindered: w.over() && p.session.tellsOfStop,
+		CutOff:   final && *p.witness.connectedAtMs < p.session.beganMs,
 	}
 	event.Report.Peers, p.session.forged, p.session.reportedMs = p.session.forged, nil, w.nowMs
 	p.session.peerObservations = slices.DeleteFunc(p.session.peerObservations, func(s *peerObservation) bool {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // askForPiece sends a witness to a member for one piece, just after a download.
@@ -125,6 +126,18 @@ func TestAnotherMembersPieceDoesNotSpeakForOneThatWasNotMet(t *testing.T) {
 		},
 		"it repeats its stopped, as if it had stayed": func(_ *swarm, c *client) {
 			c.announce(20*minute, model.EventCompleted, 0, gB, 0).announce(21*minute, model.EventStopped, 0, gB, 0).announce(55*minute, model.EventStopped, 0, gB, 0)
+		},
+		"another peer of its own repeats a stopped": func(sw *swarm, c *client) {
+			other := sw.start(leecher, 0, 0)
+			other.announce(minute/2, model.EventStopped, 0, 0, 0).announce(55*minute, model.EventStopped, 0, 0, 0)
+			c.announce(20*minute, model.EventCompleted, 0, gB, 0)
+			sw.start(leecher, 21*minute, 0).announce(22*minute, model.EventStopped, 0, 0, 0)
+			sw.trade(seeder, 70*minute, gB)
+		},
+		"it reports the rest while a witness waits for an early piece": func(sw *swarm, c *client) {
+			c.announce(20*minute, model.EventNone, 0, 16*mB, gB-16*mB).announce(22*minute, model.EventCompleted, 0, gB, 0)
+			sw.askForPiece(2, leecher).report(true, sent(leecher, 16*mB, 0))
+			sw.trade(seeder, 70*minute, gB) // which has its window sealed on time
 		},
 		"it goes silent": func(sw *swarm, c *client) {
 			c.announce(20*minute, model.EventCompleted, 0, gB, 0)
@@ -263,4 +276,17 @@ func TestADownloadThatIsReportedUnderAnotherAuditIsNotUnasked(t *testing.T) {
 	s.trade(seeder, 6*hour+10*minute, gB) // which has its window sealed on time
 	s.play()
 	s.wantCredit(cheat, 0, 3) // the slack of the real download
+}
+
+// Its request ends with its next announce, so at the seal nothing shows that no second could be made meanwhile.
+func TestKnownBugAnInventorThatAnswersAnEarlyRequestIsUnasked(t *testing.T) {
+	s := newSite(t)
+	sw := s.swarm(gB, true)
+	sw.upload(cheat, 0, gB)
+	c := sw.start(leecher, minute, gB).announce(20*minute, model.EventNone, 0, 16*mB, gB-16*mB).announce(22*minute, model.EventCompleted, 0, gB, 0)
+	sw.askForPiece(2, leecher).report(true, sent(leecher, 16*mB, 0))
+	c.announce(53*minute, model.EventStopped, 0, gB, 0)
+	s.play()
+	r := s.results[cheat]
+	knownbug.ExpectUnsized(t, r.Credited < gB/2, "%d of %d invented bytes are paid", r.Credited, r.Claimed)
 }
