@@ -2,7 +2,7 @@
 
 Three testers tried 0.7.0: the core with the record checker, the clients and bridges, and the operator's tools. Further ones read the fixes, and tried to break those. Their finds are the L numbers in [`bugs/`](bugs).
 
-These finds were faults of the fixes themselves: L22 (from J14), L23 (from J24), L26 (from J34), L27 and L29 (from J2), and L28 (from the record of proofs). L24, L25 and L30 were what a fix had left. Each fix had passed its own test and the script that first showed its bug.
+These finds were faults of the fixes themselves: L22 (from J14), L23 (from J24), L26 (from J34), L27 and L29 (from J2), L28 (from the record of proofs), L31 (from the example's fixes) and L32 (from L10). L24, L25 and L30 were what a fix had left. Each fix had passed its own test and the script that first showed its bug.
 
 ## Their scripts
 
@@ -49,6 +49,7 @@ These come from reading, unless they say otherwise.
 ## Not tried
 
 - Restores in the simulator, and a returning follower's catch-up from a long log at full size.
+- Most fixes of the bridges had a tester for only a few minutes.
 - The new `bridge_{continuity,locks,seeders,losses}_test.go` are not in the list that `.ci/run` tries on MySQL.
 - Expiry of held bytes after real days, and wrong clocks on front-end nodes, followers and certificates.
 - The checker's profiles `three`, `replicas`, `zones`, `wild`, `overload`, `shards` and `witnesses`.

@@ -8,6 +8,12 @@ import (
 
 const schemaVersion = 3
 
+// hasLaterTables is the mark that goes back with a dump which lacks laterTables. Loading that leaves them ahead of all others.
+const hasLaterTables = "has later tables"
+
+// laterTables are those that 0.7.0 does not make.
+var laterTables = []string{"lanternhold_awards", "lanternhold_behind", "lanternhold_followed", "lanternhold_strays", "lanternhold_surplus"}
+
 // stateTable had the cursors in version 1.
 const stateTable = `CREATE TABLE IF NOT EXISTS lanternhold_state (
 	id TINYINT PRIMARY KEY, version INT NOT NULL, moved_in BOOL NOT NULL DEFAULT 0, feed TEXT, peers TEXT) ENGINE=InnoDB`
@@ -33,7 +39,8 @@ var schema = []string{
 	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + leaseTerm + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0),
 		('` + settledPasses + `', 0), ('` + clockOffset + `', 0), ('` + upPercent + `', 0), ('` + downPercent + `', 0),
 		('` + upPercent + seenAt + `', 0), ('` + downPercent + seenAt + `', 0), ('` + siteOffset + `', 0), ('` + leavingMark + `', 0),
-		('` + firstScan + `', 0), ('` + issuedID + `', 0), ('` + snatchesDue + `', 0), ('` + lineage + `', 0), ('` + feedGap + `', 0)`,
+		('` + firstScan + `', 0), ('` + issuedID + `', 0), ('` + snatchesDue + `', 0), ('` + lineage + `', 0), ('` + feedGap + `', 0),
+		('` + hasLaterTables + `', 0)`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, estimated BIGINT NOT NULL, rest_ms BIGINT NOT NULL,
 		through BIGINT NOT NULL, PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
 	// See given.go.
@@ -90,10 +97,16 @@ func (b *Bridge) makeTables(ctx context.Context) (version int, err error) {
 
 // upgradeTables brings the rows up to this version. An older bridge that still runs then finds no cursor, and so writes no more pages.
 func (b *Bridge) upgradeTables(ctx context.Context, version int) error {
-	if version == schemaVersion {
-		return nil
-	}
 	return b.transact(ctx, func(tx *Tx) {
+		if tx.mark(hasLaterTables, "FOR UPDATE") == 0 {
+			for _, table := range laterTables {
+				tx.Exec("DELETE FROM " + table)
+			}
+			tx.setMark(hasLaterTables, 1)
+		}
+		if version == schemaVersion {
+			return
+		}
 		if version == 1 {
 			tx.Exec("INSERT INTO lanternhold_cursors SELECT id, feed, peers FROM lanternhold_state")
 			tx.Exec("UPDATE lanternhold_state SET feed = 'upgrade this bridge', peers = 'upgrade this bridge'")

@@ -222,3 +222,24 @@ func TestSnatchesThatARestoreLostAreCountedAgainOnceClientsHaveBeenHeard(t *test
 	eventually(t, func() error { return snatches(1) })
 	b.await("SELECT value, (SELECT times_completed FROM torrents) FROM lanternhold_marks WHERE name = 'snatches_due'", "0 1")
 }
+
+func TestADumpThatLacksSomeOfTheBridgesTablesIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	bridge := b.moveIn()
+	run(t, "policy", "set", "--enforcement", "observe", "--api", b.Nodes[0].APIURL, "--token", b.Token)
+	const uploaded = "SELECT uploaded FROM users WHERE id = 1"
+	b.announce(peer{member: 1, hash: id20(1)})
+	putBack := b.dump()
+	b.announce(peer{member: 1, hash: id20(1), uploaded: 12000})
+	b.await(uploaded, "12000")
+	bridge.kill()
+
+	// A dump from under 0.7.0 has neither this table nor its mark.
+	b.exec("CREATE TABLE dump.kept SELECT * FROM lanternhold_awards")
+	putBack()
+	b.exec("REPLACE INTO lanternhold_awards SELECT * FROM dump.kept; DELETE FROM lanternhold_marks WHERE name = 'has later tables'")
+	b.startBridge()
+	b.announce(peer{member: 1, hash: id20(1), uploaded: 13000})
+	b.await(uploaded, "13000")
+}

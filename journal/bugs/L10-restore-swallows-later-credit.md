@@ -11,3 +11,15 @@
 **Cost.** One more row is read and written for each member of a page. New upload on the very torrent whose upload was lost is still taken for a recount, and so is any in `examples/own_site.py`, which reads no transfers. Download keeps its one highest total, since a download across a restore is free.
 
 **Tests.** `TestUploadThatARestoreLostSwallowsNoneOnAnotherTorrent`.
+
+## L32: this fix paid twice after an older dump
+
+**Found by** the tester of the bridges' fixes, on all three sites.
+
+**How it showed.** A dump from under the bridge of 0.7.0 was loaded after the upgrade, and members got 200 MiB for 100.
+
+**Cause.** That dump lacks `lanternhold_awards`, so the table stayed while the cursor went back, and each repeated transfer was added to it.
+
+**Fix.** A mark, which does go back with the dump, says that the five new tables belong to the others. A bridge that finds none empties them.
+
+**Test.** `TestADumpThatLacksSomeOfTheBridgesTablesIsPaidOnce`.
