@@ -8,7 +8,7 @@
 
 **Fix.** It sends 10,000 members in one import, and halves a refused one. A refused member gets a passkey that nobody knows, and is sent again after any other change. A bridge's pass first takes a passkey from a member whose row no longer has it, if another's does.
 
-**A regression of that fix,** found by the tester of the changes: the example exited when the tracker also refused that passkey, as it does for an erased member. It now passes over that refusal, and the first test below erases a member.
+**L31, a regression of that fix,** found by the tester of the changes: the example exited when the tracker also refused that passkey, as it does for an erased member. It now passes over that refusal, and the first test below erases a member.
 
 **Cost.** None.
 
