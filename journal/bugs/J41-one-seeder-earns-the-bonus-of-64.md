@@ -1,4 +1,4 @@
-# One seeder earns the bonus of 64
+# J41. One seeder earns the bonus of 64
 
 **Found by** the tester who compared the product with outside sources.
 

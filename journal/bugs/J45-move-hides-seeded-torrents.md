@@ -1,4 +1,4 @@
-# A move lets the site hide seeded torrents
+# J45. A move lets the site hide seeded torrents
 
 **Found by** the tester who compared the product with outside sources, and the tester who followed public reports of other trackers' faults.
 

@@ -1,4 +1,4 @@
-# A torrent that is uploaded again is taken for the deleted one
+# J49. A torrent that is uploaded again is taken for the deleted one
 
 **Found by** the tester who followed public reports of other trackers' faults.
 

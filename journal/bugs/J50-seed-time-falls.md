@@ -1,4 +1,4 @@
-# NexusPHP's seed time falls, and its list of claims fails
+# J50. NexusPHP's seed time falls, and its list of claims fails
 
 **Found by** the tester who compared the product with outside sources.
 

@@ -1,4 +1,4 @@
-# Leaving soon after a move deletes the site's peers
+# J51. Leaving soon after a move deletes the site's peers
 
 **Found by** the tester of clients and connectors.
 

@@ -1,4 +1,4 @@
-# The bridge deadlocks NexusPHP's bonus job
+# J53. The bridge deadlocks NexusPHP's bonus job
 
 **Found by** the tester of clients and connectors.
 

@@ -1,4 +1,4 @@
-# A site on MyISAM is paid twice
+# J54. A site on MyISAM is paid twice
 
 **Found by** the tester of clients and connectors.
 

@@ -1,4 +1,4 @@
-# A site's own restore gives newcomers others' records
+# J55. A site's own restore gives newcomers others' records
 
 **Found by** the tester of clients and connectors.
 

@@ -1,4 +1,4 @@
-# A quick restart of Redis is not noticed
+# J57. A quick restart of Redis is not noticed
 
 **Found by** the tester of clients and connectors.
 

@@ -1,4 +1,4 @@
-# A follower that was briefly away never catches up over slow links
+# J58. A follower that was briefly away never catches up over slow links
 
 **Found by** the tester of large state.
 

@@ -1,4 +1,4 @@
-# A backup in one file makes the continuous one many times slower to restore
+# J60. A backup in one file makes the continuous one many times slower to restore
 
 **Found by** the tester of large state.
 
