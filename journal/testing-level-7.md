@@ -29,6 +29,14 @@ These come from reading, unless they say otherwise.
 - An honest member that restarts its client, or runs a second one, may get a miss during an outage of the witnesses.
 - A revoked machine's false pieces, a refused peer or `port=0` may pass as unasked. The last paid in one real run of two.
 
+**Bridges**
+
+- Emptying the members' table with `TRUNCATE` and refilling it slowly makes the bridge exit, where 0.7.0 waited. That showed twice on real processes, and is perhaps right, since a newcomer could get a used id meanwhile.
+- Moving into a trial's cluster, and then restoring a backup from before the move, doubled the figures by torrent in a real run, as with 0.7.0.
+- After a restore under `hold`, the allowance may pay another torrent than before, and L10's fix would then pay both.
+- A fresh snatch during a gap's catch-up may be dated a week back.
+- The example may exit for any member with totals that was registered only at the tracker.
+
 **Backups and the status**
 
 - `Outbox.Discard` in a salvage drops findings that the member shard has not had, and `--allow-gaps` may lose shelved ones.
@@ -49,7 +57,7 @@ These come from reading, unless they say otherwise.
 ## Not tried
 
 - Restores in the simulator, and a returning follower's catch-up from a long log at full size.
-- Most fixes of the bridges had a tester for only a few minutes.
+- The bridges' tester only read the fixes of the lock order, MyISAM, Redis, swapped passkeys, hit-and-runs, time zones, spent tokens and the watcher, and ran nothing on MySQL.
 - The new `bridge_{continuity,locks,seeders,losses}_test.go` are not in the list that `.ci/run` tries on MySQL.
 - Expiry of held bytes after real days, and wrong clocks on front-end nodes, followers and certificates.
 - The checker's profiles `three`, `replicas`, `zones`, `wild`, `overload`, `shards` and `witnesses`.

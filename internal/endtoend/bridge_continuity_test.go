@@ -4,9 +4,12 @@ package endtoend_test
 
 import (
 	"fmt"
+	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
@@ -242,4 +245,22 @@ func TestADumpThatLacksSomeOfTheBridgesTablesIsPaidOnce(t *testing.T) {
 	b.startBridge()
 	b.announce(peer{member: 1, hash: id20(1), uploaded: 13000})
 	b.await(uploaded, "13000")
+}
+
+func TestKnownBugAnOlderDumpGivesADisabledMembersIDAway(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	bridge := b.moveIn()
+	putBack := b.dump()
+	b.exec(b.addMember, 2, passkey(2))
+	b.awaitAPI("/v1/passkeys/"+passkey(2), `"id"`)
+	bridge.kill()
+	_, err := b.api.Do(t.Context(), http.MethodPatch, "/v1/members/2", "application/json", []byte(`{"disabled":true}`))
+	must(t, err)
+	b.awaitAPI("/v1/members/2", `"disabled":true`)
+	putBack()
+	b.exec("DELETE FROM lanternhold_marks WHERE name = 'issued_member_id'") // 0.7.0 has no such mark
+	b.exec("INSERT INTO users (id, username, passkey) VALUES (2, 'newcomer', '%s')", passkey(99))
+	output, err := exec.CommandContext(t.Context(), localtest.Binary(t), append(b.bridgeArgs(), "--dry-run")...).CombinedOutput()
+	knownbug.ExpectUnsized(t, strings.Contains(string(output), "put back from a dump"), "the dry run ends with %v, and names no reused id", err)
 }
