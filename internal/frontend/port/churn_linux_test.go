@@ -43,6 +43,10 @@ func TestEachClientGetsItsOwnRepliesWhileConnectionsComeAndGo(t *testing.T) {
 			})
 		}
 		clients.Wait()
+		// Connections are accepted in order, so none whose client has hung up is still in the kernel after this one.
+		last := dial(t, s, lastRequest)
+		last.expect(t, http.StatusOK, "/last")
+		_ = last.Close()
 		awaitStatus(t, s, func(s Status) bool { return s.Connections == 0 })
 		if more := descriptors() - before; more > 0 || answered.Load() < 500 {
 			t.Errorf("with room for %d, %d replies came and %d descriptors are left", limit, answered.Load(), more)

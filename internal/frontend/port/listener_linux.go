@@ -102,7 +102,7 @@ func (s *Server) isLone(fd int, x *Exchange) bool {
 	if !complete {
 		socket.AcknowledgeNow(fd)
 	}
-	return complete && bad == nil && x.headBytes == len(x.in)
+	return complete && bad == nil && x.isAlone()
 }
 
 // closeWrite ends what this side sends, beneath any TLS.
@@ -124,6 +124,24 @@ func control(file *os.File, use func(fd int)) {
 func (s *Server) adopt(fd int, x *Exchange) *stream {
 	file := socketFile(fd)
 	return &stream{server: s, wire: file, socket: file, exchange: x}
+}
+
+// handBack undoes adopt, so that the keeper sends the next reply and has the connection from then on.
+// Go's poller lets go of a descriptor only by closing it, so the keeper gets a duplicate.
+// If none is free, the next request tries again.
+func (c *stream) handBack() (done bool) {
+	if c.keeper == nil {
+		return false
+	}
+	c.control(func(fd int) {
+		if duplicate, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			c.exchange.socket, c.exchange.replies, done = duplicate, c.keeper, true
+		}
+	})
+	if done {
+		_ = c.socket.Close() // an eviction may have come first
+	}
+	return done
 }
 
 func socketFile(fd int) *os.File { return os.NewFile(uintptr(fd), "announce connection") }

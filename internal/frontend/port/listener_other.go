@@ -52,6 +52,9 @@ func (c *stream) closeWrite() {
 	}
 }
 
+// handBack has no loop to give the connection to.
+func (*stream) handBack() bool { return false }
+
 // unreadFor is known only on Linux.
 func (*stream) unreadFor() time.Duration { return 0 }
 

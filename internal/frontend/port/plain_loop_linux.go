@@ -28,12 +28,14 @@ const (
 )
 
 // plainLoop serves the requests of a plain port that arrive whole and one at a time, which nearly all do.
-// Any other makes its connection a stream.
+// Any other makes its connection a stream, but only until the next such request: a proxy's connections last
+// for days, so all of them would end up as streams. That takes no more than being accepted ahead of the first
+// request, as connections are that a proxy opens beforehand, or in a burst after a stall.
 type plainLoop struct {
 	*loop
 	// keepers are the first half of the ring. Only they keep connections, so that their turns are longer and fewer.
 	keepers []*loop
-	// nextKeeper is the place among them of the loop that gets the next kept connection.
+	// nextKeeper is the place among them of the loop that got the last kept connection.
 	nextKeeper int
 	kept       map[int32]*keptConnection // by descriptor
 	// received has what a turn has read. It is all handled afterwards, since each system
@@ -220,14 +222,12 @@ func (l *plainLoop) handle(batch []*Exchange) {
 	s, lone := l.server, batch[:0]
 	for _, x := range batch {
 		if !s.isLone(x.socket, x) {
-			l.unwatch(x.socket)
-			go s.adopt(x.socket, x).serve()
+			go l.lend(x).serve()
 			continue
 		}
 		x.replies, lone = &l.replies, append(lone, x)
 		if x.keepAlive && l.kept[int32(x.socket)] == nil {
-			// The loop that sends the reply keeps the connection, so a proxy's are spread out.
-			x.replies, l.nextKeeper = &l.keepers[l.nextKeeper].replies, (l.nextKeeper+1)%len(l.keepers)
+			x.replies = l.chooseKeeper()
 		}
 	}
 	if s.config.Prepare != nil {
@@ -236,6 +236,20 @@ func (l *plainLoop) handle(batch []*Exchange) {
 	for _, x := range lone {
 		s.handler(x)
 	}
+}
+
+// chooseKeeper spreads a proxy's connections out. The loop that sends a reply keeps its connection.
+func (l *plainLoop) chooseKeeper() *replies {
+	l.nextKeeper = (l.nextKeeper + 1) % len(l.keepers)
+	return &l.keepers[l.nextKeeper].replies
+}
+
+// lend makes a stream of the exchange's connection.
+func (l *plainLoop) lend(x *Exchange) *stream {
+	l.unwatch(x.socket)
+	c := l.server.adopt(x.socket, x)
+	c.keeper = l.chooseKeeper()
+	return c
 }
 
 func (l *plainLoop) send(x *Exchange, now time.Time) {
@@ -254,8 +268,7 @@ func (l *plainLoop) send(x *Exchange, now time.Time) {
 	}
 	switch {
 	case k == nil || n < len(l.out) || errno != 0:
-		l.unwatch(fd)
-		go s.adopt(fd, x).serveAfter(slices.Clone(l.out[n:]))
+		go l.lend(x).serveAfter(slices.Clone(l.out[n:]))
 	case s.connections.startWaiting(&k.waiter, now):
 		k.answering = false
 		l.recycle(x)

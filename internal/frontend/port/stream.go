@@ -21,7 +21,7 @@ type wire interface {
 	SetDeadline(time.Time) error
 }
 
-// stream is a connection with a goroutine of its own.
+// stream is a connection with a goroutine of its own. A request costs it about twice what it costs a loop.
 type stream struct {
 	server   *Server
 	wire     wire
@@ -30,30 +30,45 @@ type stream struct {
 	exchange *Exchange
 	waiter   waiter
 	out      []byte
+	// keeper is the loop that takes the connection back with its next usual request. It is nil if no loop can serve it.
+	keeper *replies
 }
 
 // serve answers requests in turn. The exchange may already hold some bytes.
 func (c *stream) serve() {
-	defer c.close()
 	x := c.exchange
 	x.finished, c.waiter.socket = x.own, c.socket
 	for silence := HeadTimeout; ; silence = IdleTimeout {
 		bad, ok := c.readRequest(silence)
 		if !ok {
+			break
+		}
+		if bad == nil && x.keepAlive && x.isAlone() && c.handBack() {
+			c.server.handler(x)
 			return
 		}
-		c.server.dispatch(x, bad)
-		<-x.own
-		keepAlive := c.server.keepsAlive(x)
-		if c.out = x.appendResponse(c.out[:0]); !c.write(c.out) {
-			return
+		if !c.answer(bad) {
+			break
 		}
-		if !keepAlive {
-			c.linger()
-			return
-		}
-		x.next()
 	}
+	c.close()
+}
+
+// answer reports whether another request may follow.
+func (c *stream) answer(bad *headError) (more bool) {
+	x := c.exchange
+	c.server.dispatch(x, bad)
+	<-x.own
+	keepAlive := c.server.keepsAlive(x)
+	if c.out = x.appendResponse(c.out[:0]); !c.write(c.out) {
+		return false
+	}
+	if !keepAlive {
+		c.linger()
+		return false
+	}
+	x.next()
+	return true
 }
 
 // serveAfter is serve for a connection on which the rest of a reply is still to be sent.
@@ -65,6 +80,9 @@ func (c *stream) serveAfter(rest []byte) {
 	c.exchange.next()
 	c.serve()
 }
+
+// isAlone reports whether nothing has been read beyond a whole request.
+func (x *Exchange) isAlone() bool { return x.headBytes == len(x.in) }
 
 // next drops an answered request. A pipelined one keeps the arrival time and the delay of the one before it.
 func (x *Exchange) next() {
