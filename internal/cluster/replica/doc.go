@@ -140,8 +140,8 @@
 // MiB, and after 15 minutes at the latest. Within 40 s of the last it takes twice what that held. A
 // shard goes on applying meanwhile: it is encoded a piece at a time, and a command first sets aside
 // the old form of what it changes. Writing and sending happen apart from the machine and from Raft's
-// traffic. For up to 15 minutes a leader keeps older entries on its disk for a follower that lacks them, as long as they
-// are smaller than the snapshot. It keeps at least 64 MiB for one that it can still reach, and 16 for one that it cannot.
+// traffic. For up to 15 minutes a leader keeps older entries on its disk for a follower that lacks them, up to the
+// snapshot's size or 64 MiB while it can reach that. For an absent one it keeps an eighth or 16 MiB, past which the snapshot is quicker.
 //
 // A node whose logs hold over 128 MiB releases applied entries from memory, and reads them back
 // for a follower that needs them. A node that was away for over 10 s loads a shard only once

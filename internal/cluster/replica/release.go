@@ -16,10 +16,14 @@ const (
 	heldMultiplier = 16
 	// tailDivisor is what always stays in memory behind a snapshot.
 	tailDivisor = 16
-	// A follower that can be reached is kept keptMultiplier, and another absentMultiplier. Either
-	// is kept as much as the snapshot holds, if that is more, since it would be sent that instead.
+	// A follower that can be reached is kept at least keptMultiplier, and another absentMultiplier.
 	keptMultiplier, absentMultiplier = 8, 2
 )
+
+// An absent follower is kept what costs it less than the snapshot would. It loads one either way, and a byte of
+// entries takes as long to apply as entryCost bytes of a snapshot take to send; see journal/the-log-or-a-snapshot.md.
+// One that can be reached is kept as much as the snapshot holds, since it may have just been sent one.
+const entryCost = 8
 
 // maybeReleaseEntries cuts each log that has over its share of the limit to half of that.
 func (h *Host) maybeReleaseEntries() {
@@ -83,14 +87,14 @@ func (r *replica) lackedAfter() uint64 {
 		return after
 	}
 	r.eachProgress(func(id ID, progress *tracker.Progress) {
-		has, multiplier := max(progress.Match, progress.PendingSnapshot, progress.Next-1), keptMultiplier
+		has := max(progress.Match, progress.PendingSnapshot, progress.Next-1)
+		limitBytes := max(keptMultiplier*h.config.SnapshotAfterBytes, r.snapshots.lastBytes)
 		switch {
 		case !h.reachable(id.Node()):
-			has, multiplier = cmp.Or(progress.Match, has), absentMultiplier
+			has, limitBytes = cmp.Or(progress.Match, has), max(absentMultiplier*h.config.SnapshotAfterBytes, r.snapshots.lastBytes/entryCost)
 		case progress.State == tracker.StateReplicate:
 			has = progress.Match
 		}
-		limitBytes := max(multiplier*h.config.SnapshotAfterBytes, r.snapshots.lastBytes)
 		if has < after && has >= r.log.stored.Index && r.log.bytesBetween(has, snapshot) <= limitBytes {
 			after = has
 		}

@@ -99,15 +99,15 @@ func TestTheLastSnapshotServesAFollowerAlthoughLaterEntriesAreReleased(t *testin
 	a.end(1)
 }
 
-func TestAFollowerIsKeptWhatItLacksWhileThatIsLessThanASnapshot(t *testing.T) {
+func TestAFollowerIsKeptWhatItLacksWhileThatCostsLessThanASnapshot(t *testing.T) {
 	for name, c := range map[string]struct {
 		commands, snapshotBytes int
 		away                    time.Duration
 		snapshots               uint64
 	}{
 		"little, beside a small snapshot": {2, 0, 0, 0},
-		"much, beside a large one":        {100, 301 * (commandBytes + 2*entryOverheadBytes), time.Minute, 0},
-		"more than a snapshot":            {100, 299 * commandBytes, 0, 1},
+		"much, beside a large one":        {100, entryCost * 301 * (commandBytes + 2*entryOverheadBytes), time.Minute, 0},
+		"more than a snapshot":            {100, entryCost * 299 * commandBytes, 0, 1},
 		"for too long":                    {2, 0, snapshotAgeMax + time.Second, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -122,7 +122,6 @@ func TestAFollowerIsKeptWhatItLacksWhileThatIsLessThanASnapshot(t *testing.T) {
 			if a.run(c.away, stallMax); (a.onDisk() == 0) != (c.snapshots > 0) {
 				t.Errorf("%d entries are kept", a.onDisk())
 			}
-			a.leader.snapshotting = false // The follower's suspension calls for a new one.
 			if a.end(c.snapshots); a.onDisk() > 0 {
 				t.Errorf("%d entries are kept for nobody", a.onDisk())
 			}
@@ -228,4 +227,20 @@ type paddedSnapshots struct {
 
 func (s paddedSnapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
 	s.testSnapshots.Save(group, index, pieces, func(int) { done(s.bytes) })
+}
+
+// A busy leader takes many seconds over each save, and makes one at a time.
+func TestAVoterThatWasSuspendedIsSentTheSnapshotThatThereIs(t *testing.T) {
+	a := newAbsence(t)
+	a.log(150)
+	a.snapshot()
+	a.run(time.Minute, stallMax)
+	if a.leader.replica().handed.Members.Suspension.Voter == 0 {
+		t.Fatal("the follower was not suspended")
+	}
+	a.log(10)
+	a.snapshot()
+	if a.end(1); !a.leader.Status().FullyReplicated || a.away.replica().handed.Members.Suspension.Voter != 0 {
+		t.Error("the follower has not got its vote back")
+	}
 }
