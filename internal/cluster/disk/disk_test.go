@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -57,5 +58,56 @@ func TestReplaceIsDurableAndAllOrNothing(t *testing.T) {
 	got, err := ReadFile(files.CrashClone(vfs.CrashCloneCfg{}), "f", 10)
 	if err != nil || string(got) != "old" {
 		t.Fatalf("got %q, %v", got, err)
+	}
+}
+
+// notingFile notes the length of each write, and fails the one with a given number.
+type notingFile struct {
+	vfs.File
+	lengths []int
+	failing int
+}
+
+func (f *notingFile) Write(data []byte) (int, error) {
+	if f.lengths = append(f.lengths, len(data)); len(f.lengths) == f.failing {
+		return 0, io.ErrShortWrite
+	}
+	return f.File.Write(data)
+}
+
+type notingFiles struct {
+	vfs.FS
+	file *notingFile
+}
+
+func (f notingFiles) Create(name string, category vfs.DiskWriteCategory) (_ vfs.File, err error) {
+	f.file.File, err = f.FS.Create(name, category)
+	return f.file, err
+}
+
+func TestReplaceWritesWholeChunksAndMissesNoFailure(t *testing.T) {
+	data := make([]byte, 2*copyBytesMax+5)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	lengths := []int{copyBytesMax, copyBytesMax, 5}
+	for _, partBytes := range []int{1000, copyBytesMax, len(data)} {
+		for failing := range len(lengths) + 1 {
+			files := notingFiles{vfs.NewMem(), &notingFile{failing: failing}}
+			err := Replace(files, "f", func(w io.Writer) error {
+				for part := range slices.Chunk(data, partBytes) {
+					_, _ = w.Write(part) // Replace must notice by itself
+				}
+				return nil
+			})
+			if failing > 0 {
+				if names, _ := files.List(""); !errors.Is(err, io.ErrShortWrite) || len(names) > 0 || len(files.file.lengths) != failing {
+					t.Errorf("write %d of %v failed, which gave %v and left %v", failing, files.file.lengths, err, names)
+				}
+				continue
+			}
+			file, _ := files.Open("f")
+			if got, _ := io.ReadAll(file); err != nil || !bytes.Equal(got, data) || !slices.Equal(files.file.lengths, lengths) {
+				t.Errorf("parts of %d were written as %v, with error %v", partBytes, files.file.lengths, err)
+			}
+		}
 	}
 }
