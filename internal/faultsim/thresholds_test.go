@@ -76,6 +76,10 @@ var thresholds = []threshold{
 	{"core/ledger", "inboxFindingsMax", 1, 32},
 	{"core/ledger", "shortPageFindings", 1, 4},
 	{"core/ledger", "tabsPerPage", 1, 3},
+	// The pace of snapshots, and the chunks in which files are written.
+	{"cluster/replica", "snapshotHaste", 100e6, 2000e6},
+	{"cluster/replica", "savedBytesPerSec", 64, 4096},
+	{"cluster/disk", "copyBytesMax", 64, 4096},
 }
 
 // Without -tiny this only checks that each threshold can still be found.

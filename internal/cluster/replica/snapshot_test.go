@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 	"testing"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -22,6 +23,97 @@ func TestBusyGroupsDoNotStarveAQuietOnesSnapshot(t *testing.T) {
 	}
 	if hasty := (snapshotSchedule{loggedBytes: due + 1, dueBytes: due, takenAt: awake}); hasty.urgency(awake) > 0 {
 		t.Error("a snapshot is due at once after the last")
+	}
+}
+
+// sizedSnapshots says that each snapshot of a torrent shard has so many bytes, and notes when it was saved.
+type sizedSnapshots struct {
+	testSnapshots
+	bytes   int
+	now     time.Duration
+	savedAt map[fsm.Group][]time.Duration
+}
+
+func (s *sizedSnapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
+	s.savedAt[group] = append(s.savedAt[group], s.now)
+	s.testSnapshots.Save(group, index, pieces, func(bytes int) {
+		if group.Kind() == fsm.KindTorrent {
+			bytes = s.bytes
+		}
+		done(bytes)
+	})
+}
+
+func TestANodeSavesAtItsPaceUntilALogGrowsLong(t *testing.T) {
+	const shards, length = 6, 13 * time.Minute
+	const large, small = 20 * savedBytesPerSec, savedBytesPerSec
+	for name, test := range map[string]struct {
+		snapshotBytes int
+		// loggedIn is the time in which each shard logs as much as its snapshot holds.
+		loggedIn, soonest, latest time.Duration
+	}{
+		"small shards":       {small, time.Minute, snapshotHaste, snapshotHaste + 6*time.Second},
+		"large, quiet ones":  {large, 30 * time.Minute, 165 * time.Second, 4 * time.Minute},
+		"large ones at peak": {large, 6 * time.Minute, 119 * time.Second, 126 * time.Second},
+		"beyond the peak":    {large, 3 * time.Minute, 67 * time.Second, 92 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, shards)
+			n, torrents := c.nodes[0], c.nodes[0].layout.TorrentGroups()
+			saves := &sizedSnapshots{testSnapshots{n}, test.snapshotBytes, 0, map[fsm.Group][]time.Duration{}}
+			n.env.Snapshots = saves
+			for _, group := range torrents {
+				n.groupByName[group].replica.rescheduleSnapshot(test.snapshotBytes)
+			}
+			members := fsm.NewGroup(fsm.KindMember, 0)
+			for ; saves.now < length; saves.now += time.Second {
+				for _, group := range append(torrents[:shards:shards], members) {
+					n.Submit(group, Command, []byte{1}, func([]byte, error) {})
+					loggedBytes := test.snapshotBytes / int(test.loggedIn/time.Second)
+					if group == members {
+						loggedBytes = defaultSnapshotAfterBytes / 30
+					}
+					schedule := &n.groupByName[group].replica.snapshots
+					schedule.loggedBytes += loggedBytes
+					schedule.takenAt -= time.Second - tickInterval // so that a tick stands for a second
+				}
+				c.run(tickInterval, tickInterval)
+			}
+			expectEvery := func(group fsm.Group, soonest, latest time.Duration) {
+				at := saves.savedAt[group]
+				if len(at) < 3 {
+					t.Fatalf("%v was saved at %v", group, at)
+				}
+				if between := at[len(at)-1] - at[len(at)-2]; between < soonest || between > latest {
+					t.Errorf("%v was saved at %v, and should be every %v to %v", group, at, soonest, latest)
+				}
+			}
+			for _, group := range torrents {
+				expectEvery(group, test.soonest, test.latest)
+			}
+			expectEvery(members, snapshotHaste, snapshotHaste+7*time.Second)
+		})
+	}
+}
+
+func TestOnlyAnOrdinarySnapshotWaitsForThePace(t *testing.T) {
+	const awake, due = 2 * snapshotAgeMax, 100 * savedBytesPerSec
+	last := &snapshotSchedule{takenAt: awake, lastBytes: due}
+	for name, test := range map[string]struct {
+		next snapshotSchedule
+		wait time.Duration
+	}{
+		"an ordinary one":        {snapshotSchedule{loggedBytes: due / 4, takenAt: awake}, 100 * time.Second},
+		"one with a long log":    {snapshotSchedule{loggedBytes: due / 2, takenAt: awake}, snapshotGap},
+		"one with old entries":   {snapshotSchedule{loggedBytes: 1}, snapshotGap},
+		"one for a follower":     {snapshotSchedule{loggedBytes: 1, takenAt: awake, wanted: true}, 0},
+		"one that is far behind": {snapshotSchedule{loggedBytes: 2 * due, takenAt: awake}, 0},
+	} {
+		test.next.dueBytes = due
+		if wait := max(0, test.next.waitsUntil(last, awake)-awake); wait != test.wait {
+			t.Errorf("%s waits %v, not %v", name, wait, test.wait)
+		}
 	}
 }
 
