@@ -21,6 +21,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Pacing windows by the load, and what is left of the tail](pacing-by-load.md)
 - [Collections, after the lane](rare-collections.md)
 - [Large deletions and writes](paced-deletion.md)
+- [The pace of snapshots and compactions](pace-of-snapshots.md)
 - [The cost of a census](census-cost.md)
 - [A beat as short as the machines allow, and fewer hand-offs](beat-by-need.md)
 - [The short path of an announce](the-short-path.md)
