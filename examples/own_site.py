@@ -34,7 +34,8 @@ CREATE TABLE IF NOT EXISTS lanternhold_registered (id INTEGER PRIMARY KEY, passk
 CREATE TABLE IF NOT EXISTS lanternhold_refused (id INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS lanternhold_due (id INTEGER PRIMARY KEY, uploaded INTEGER NOT NULL, downloaded INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS lanternhold_unconfirmed (id INTEGER PRIMARY KEY);
-CREATE TABLE IF NOT EXISTS lanternhold_loaded (id INTEGER PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS lanternhold_loading (id INTEGER PRIMARY KEY);
+INSERT OR IGNORE INTO lanternhold_loading SELECT 1 FROM lanternhold_cursor WHERE position = '';
 CREATE TABLE IF NOT EXISTS lanternhold_credit (
     id INTEGER PRIMARY KEY, awarded INTEGER NOT NULL, charged INTEGER NOT NULL,
     upload_corrected INTEGER NOT NULL, download_corrected INTEGER NOT NULL,
@@ -142,15 +143,25 @@ def register_members(db: sqlite3.Connection, tracker: Tracker) -> bool:
     return True
 
 
-def require_known(db: sqlite3.Connection, totals: dict[str, Any]) -> None:
+def has_passkey(tracker: Tracker, member: int, passkey: str | None) -> bool:
+    try:
+        return bool(passkey) and tracker.call("GET", "/v1/passkeys/" + urllib.parse.quote(str(passkey), safe=""))["id"] == member
+    except Refused as refusal:
+        if refusal.status not in (400, 404):
+            raise
+        return False
+
+
+def require_known(db: sqlite3.Connection, tracker: Tracker, totals: dict[str, Any]) -> None:
     """Stops if the database has forgotten a member, since it would give that id and its totals to a newcomer."""
     member = totals["member"]
-    (known,) = db.execute(
-        """SELECT NOT EXISTS (SELECT 1 FROM lanternhold_loaded) OR EXISTS (SELECT 1 FROM lanternhold_registered WHERE id = :id)
-           OR EXISTS (SELECT 1 FROM lanternhold_credit WHERE id = :id)""",
+    known, passkey = db.execute(
+        """SELECT EXISTS (SELECT 1 FROM lanternhold_loading) OR EXISTS (SELECT 1 FROM lanternhold_registered WHERE id = :id)
+           OR EXISTS (SELECT 1 FROM lanternhold_credit WHERE id = :id), (SELECT passkey FROM users WHERE id = :id)""",
         {"id": member},
     ).fetchone()
-    if not known and (totals["claimed"] or totals["downloaded"]):
+    inherited = ("claimed", "downloaded", "banned", "upload_added", "upload_removed", "download_added", "download_removed")
+    if not known and any(totals.get(field) for field in inherited) and not has_passkey(tracker, member, passkey):
         sys.exit(
             f"the tracker has totals of member {member}, whom this database has never registered, as after the load of an old dump. "
             f"See that no other person has or gets that id, and run: INSERT INTO lanternhold_registered VALUES ({member}, '{secrets.token_hex(16)}', 2)"
@@ -190,6 +201,8 @@ def apply_feed(db: sqlite3.Connection, tracker: Tracker) -> bool:
     """Applies one page in one transaction with its cursor, and says whether more is waiting."""
     (after,) = db.execute("SELECT position FROM lanternhold_cursor").fetchone()
     page = tracker.call("GET", "/v1/feed?" + urllib.parse.urlencode({"after": after} if after else {}))
+    for totals in page["members"]:
+        require_known(db, tracker, totals)
     with db:
         # With another database, lock the cursor's row and each member's with SELECT ... FOR UPDATE.
         db.execute("BEGIN IMMEDIATE")
@@ -199,7 +212,6 @@ def apply_feed(db: sqlite3.Connection, tracker: Tracker) -> bool:
             db.execute("UPDATE lanternhold_registered SET enabled = 2")
             db.execute("INSERT OR IGNORE INTO lanternhold_unconfirmed SELECT id FROM lanternhold_credit")
         for totals in page["members"]:
-            require_known(db, totals)
             apply_member(db, totals)
         if not page["more"] and not page.get("delayed"):  # a restored feed names only the members that have totals in the backup
             for (member,) in db.execute("SELECT id FROM lanternhold_unconfirmed").fetchall():
@@ -224,7 +236,7 @@ def main() -> None:
         more_credit = apply_feed(db, tracker)
         more_members = register_members(db, tracker)
         if not more_credit and not more_members:
-            db.execute("INSERT OR IGNORE INTO lanternhold_loaded VALUES (1)")
+            db.execute("DELETE FROM lanternhold_loading")
             time.sleep(1)
 
 

@@ -166,8 +166,11 @@ func (b *Bridge) unknownMembers(ctx context.Context) (_ []trackedMember, issued 
 	if err != nil && !errors.Is(err, sql.ErrNoRows) && errorNumber(err) != errNoSuchTable {
 		return nil, 0, err
 	}
-	known := map[string]bool{}
-	for _, query := range []string{"SELECT subject FROM lanternhold_notes", "SELECT CONCAT('" + membersPath + "/', id) FROM lanternhold_strays"} {
+	known, queries := map[string]bool{}, []string{"SELECT subject FROM lanternhold_notes"}
+	if issued > 0 { // a dump without the mark lacks this table too, which may then be ahead of it
+		queries = append(queries, "SELECT CONCAT('"+membersPath+"/', id) FROM lanternhold_strays")
+	}
+	for _, query := range queries {
 		paths, err := Strings(ctx, b.DB, query)
 		if err != nil && errorNumber(err) != errNoSuchTable {
 			return nil, 0, err
@@ -176,10 +179,7 @@ func (b *Bridge) unknownMembers(ctx context.Context) (_ []trackedMember, issued 
 			known[path] = true
 		}
 	}
-	// The tables of earlier releases have no mark. Their bridge has disabled the members that it knew the site to lack.
-	return slices.DeleteFunc(members, func(m trackedMember) bool {
-		return m.ID <= issued || known[MemberPath(m.ID)] || issued == 0 && (m.Disabled || m.Erased)
-	}), issued, nil
+	return slices.DeleteFunc(members, func(m trackedMember) bool { return m.ID <= issued || known[MemberPath(m.ID)] }), issued, nil
 }
 
 func (b *Bridge) findReusedIDs(ctx context.Context) (found reusedIDs, _ error) {
@@ -195,18 +195,39 @@ func (b *Bridge) findReusedIDs(ctx context.Context) (found reusedIDs, _ error) {
 		return found, err
 	}
 	rows, err := b.site.Members(ctx, 0)
+	if err != nil {
+		return found, err
+	}
 	byID := make(map[uint64]*Member, len(rows))
 	for i := range rows {
 		byID[rows[i].ID] = &rows[i]
 	}
 	for _, m := range unknown {
 		found.unknown, found.highest = append(found.unknown, m.ID), max(found.highest, m.ID)
-		if row := byID[m.ID]; row != nil && !m.isSamePerson(row) {
+		row := byID[m.ID]
+		taken := row != nil && !m.isSamePerson(row)
+		// The tables of earlier releases have no mark, so all members come here. Of some, one side has nothing left to compare.
+		if taken && issued == 0 && (m.Erased || m.Disabled && !row.hasPasskey()) {
+			if taken, err = b.hasForgottenTotals(ctx, m.ID); err != nil {
+				return found, err
+			}
+		}
+		if taken {
 			found.taken = append(found.taken, m.ID)
 		}
 	}
 	slices.Sort(found.taken)
-	return found, err
+	return found, nil
+}
+
+// hasForgottenTotals reports whether the tracker has totals of a member of whom the bridge's tables have none.
+func (b *Bridge) hasForgottenTotals(ctx context.Context, id uint64) (bool, error) {
+	if rows, err := Strings(ctx, b.DB, "SELECT id FROM lanternhold_totals WHERE id = ?", id); err != nil || len(rows) > 0 {
+		return false, err
+	}
+	var totals memberTotals
+	err := b.Get(ctx, MemberPath(id), &totals)
+	return totals.Claimed > 0 || totals.Downloaded > 0 || totals.corrected != corrected{}, err
 }
 
 // isSamePerson allows for a new passkey or a new name, but not for both.

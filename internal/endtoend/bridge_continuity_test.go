@@ -5,11 +5,9 @@ package endtoend_test
 import (
 	"fmt"
 	"net/http"
-	"os/exec"
 	"strings"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
@@ -247,20 +245,59 @@ func TestADumpThatLacksSomeOfTheBridgesTablesIsPaidOnce(t *testing.T) {
 	b.await(uploaded, "13000")
 }
 
-func TestKnownBugAnOlderDumpGivesADisabledMembersIDAway(t *testing.T) {
+// forgetMarks leaves the marks that the bridge of 0.7.0 has.
+const forgetMarks = "DELETE FROM lanternhold_marks WHERE name IN ('issued_member_id', 'has later tables')"
+
+func (b *bridged) erase(member int) {
+	b.t.Helper()
+	_, err := b.api.Do(b.t.Context(), http.MethodDelete, fmt.Sprint("/v1/members/", member), "", nil)
+	must(b.t, err)
+}
+
+func TestAnOlderDumpGivesNoDisabledOrErasedMembersIDAway(t *testing.T) {
+	forEverySite(t, func(t *testing.T, f family) {
+		const disabled, erased = 2, 3
+		b := newSmallSite(t, f, 1)
+		bridge := b.moveIn()
+		putBack := b.dump()
+		for _, id := range []int{disabled, erased} {
+			b.exec(b.addMember, id, passkey(id))
+			b.awaitAPI("/v1/passkeys/"+passkey(id), `"id"`)
+		}
+		b.download(erased, 1, 0)
+		b.download(erased, 1, 1000)
+		b.awaitAPI("/v1/members/3", `"downloaded":1000`)
+		bridge.kill()
+		_, err := b.api.Do(t.Context(), http.MethodPatch, "/v1/members/2", "application/json", []byte(`{"disabled":true}`))
+		must(t, err)
+		b.erase(erased)
+		putBack()
+		b.exec(forgetMarks)
+		b.exec("INSERT INTO lanternhold_strays VALUES (2), (3)") // an earlier load of this dump has left them, since it lacks that table
+		failsWith(t, "AUTO_INCREMENT = 4;", append(b.bridgeArgs(), "--dry-run")...)
+		for _, id := range []int{disabled, erased} {
+			b.exec(b.addMember+"UPDATE %[3]s SET username = 'newcomer%[1]d' WHERE id = %[1]d", id, passkey(90+id), accounts[f.name])
+		}
+		b.startBridge().awaitLog("such an id already, or give them new ones: [2 3]")
+	})
+}
+
+func TestMembersThatLeftUnderAnOlderBridgeStopNoNewerOne(t *testing.T) {
 	t.Parallel()
-	b := newSmallSite(t, unit3dSite, 1)
+	const erasedWithTotals, erased, anonymous, deleted = 1, 2, 3, 5
+	b := newSmallSite(t, unit3dSite, 5)
+	b.exec("SET foreign_key_checks = 0; ALTER TABLE users MODIFY id INT UNSIGNED AUTO_INCREMENT; SET foreign_key_checks = 1")
 	bridge := b.moveIn()
-	putBack := b.dump()
-	b.exec(b.addMember, 2, passkey(2))
-	b.awaitAPI("/v1/passkeys/"+passkey(2), `"id"`)
+	b.download(erasedWithTotals, 1, 0)
+	b.download(erasedWithTotals, 1, 1000)
+	b.await("SELECT SUM(downloaded) FROM users", "1000")
+	b.erase(erasedWithTotals)
+	b.erase(erased)
+	b.exec("UPDATE users SET username = 'gone', passkey = '' WHERE id = %d; DELETE FROM users WHERE id = %d", anonymous, deleted)
+	b.awaitAPI("/v1/members/3", `"disabled":true`)
+	b.awaitAPI("/v1/members/5", `"disabled":true`)
 	bridge.kill()
-	_, err := b.api.Do(t.Context(), http.MethodPatch, "/v1/members/2", "application/json", []byte(`{"disabled":true}`))
-	must(t, err)
-	b.awaitAPI("/v1/members/2", `"disabled":true`)
-	putBack()
-	b.exec("DELETE FROM lanternhold_marks WHERE name = 'issued_member_id'") // 0.7.0 has no such mark
-	b.exec("INSERT INTO users (id, username, passkey) VALUES (2, 'newcomer', '%s')", passkey(99))
-	output, err := exec.CommandContext(t.Context(), localtest.Binary(t), append(b.bridgeArgs(), "--dry-run")...).CombinedOutput()
-	knownbug.ExpectUnsized(t, strings.Contains(string(output), "put back from a dump"), "the dry run ends with %v, and names no reused id", err)
+	b.exec(forgetMarks)
+	b.startBridge()
+	b.awaitPass()
 }

@@ -152,7 +152,7 @@ func TestTheExampleSiteKeepsUpWithManyMembersAndStopsIfItsDatabaseForgetsOne(t *
 	awaitOwner(fmt.Sprintf("x%031d", 1), 2)
 	awaitOwner(fmt.Sprintf("x%031d", 2), 1)
 
-	o.await("SELECT id FROM lanternhold_loaded", "[(1,)]")
+	o.await("SELECT id FROM lanternhold_loading", "[]")
 	dump := filepath.Join(t.TempDir(), "dump.db")
 	o.sql("VACUUM INTO '" + dump + "'")
 	o.sql(fmt.Sprintf("INSERT INTO users VALUES (NULL, '%s', 1, 0, 0)", passkey(members+1)))
@@ -163,8 +163,21 @@ func TestTheExampleSiteKeepsUpWithManyMembersAndStopsIfItsDatabaseForgetsOne(t *
 	example.kill()
 	o.file = dump
 	o.sql(fmt.Sprintf("INSERT INTO users VALUES (NULL, '%s', 1, 0, 0)", passkey(7)))
+	o.sql("DROP TABLE lanternhold_loading") // the example of 0.7.0 has none
 	o.start(s, s.Token).awaitLog(fmt.Sprintf("totals of member %d, whom this database has never registered", members+1))
 	o.await("SELECT SUM(downloaded) FROM users", "[(0,)]")
+
+	// It goes on if the row is that member's, as when the site has registered a newcomer itself.
+	o.sql(fmt.Sprintf("UPDATE users SET passkey = '%s' WHERE id = %d", passkey(members+1), members+1))
+	example = o.start(s, s.Token)
+	o.await("SELECT SUM(downloaded) FROM users", "[(1000,)]")
+
+	// A ban is not to be inherited either.
+	example.kill()
+	connection := []string{"--api", s.Nodes[0].APIURL, "--token", s.Token}
+	run(t, append([]string{"member", "set", "30000", "--passkey", passkey(30000)}, connection...)...)
+	run(t, append([]string{"member", "ban", "30000", "--without-case", "--reason", "Rudeness"}, connection...)...)
+	o.start(s, s.Token).awaitLog("totals of member 30000, whom")
 }
 
 func TestTheExampleSitePaysARowThatWasAwayAndForgetsWhatARestoreLost(t *testing.T) {
