@@ -17,8 +17,8 @@ import (
 type rise [7]int64
 
 const (
-	totalsCount               = 4
-	doubted, snatches, seeded = 4, 5, 6
+	totalsCount                        = 4
+	awarded, doubted, snatches, seeded = 2, 4, 5, 6
 
 	// missedSnatchesMax bounds the snatches that one transfer brings from a gap in the feed.
 	missedSnatchesMax = 100
@@ -135,21 +135,31 @@ func (g *given) numbers() []*int64 {
 	return numbers
 }
 
-// encode packs the numbers, since a large site has tens of millions of pairs.
-func (g *given) encode() (packed []byte) {
-	for _, number := range g.numbers() {
+// pack makes a short column of numbers, since a large site has tens of millions of pairs.
+func pack(numbers []*int64) (packed []byte) {
+	for _, number := range numbers {
 		packed = binary.AppendVarint(packed, *number)
 	}
-	return binary.AppendVarint(packed, g.credited)
+	return packed
 }
 
-func (g *given) decode(packed []byte) error {
-	for _, number := range g.numbers() {
+func unpack(packed []byte, numbers []*int64) (rest []byte, _ error) {
+	for _, number := range numbers {
 		value, size := binary.Varint(packed)
 		if size <= 0 {
-			return errors.New("a row of lanternhold_given is damaged")
+			return nil, errors.New("a row of lanternhold_given or lanternhold_awards is damaged")
 		}
 		*number, packed = value, packed[size:]
+	}
+	return packed, nil
+}
+
+func (g *given) encode() []byte { return pack(append(g.numbers(), &g.credited)) }
+
+func (g *given) decode(packed []byte) error {
+	packed, err := unpack(packed, g.numbers())
+	if err != nil {
+		return err
 	}
 	g.credited, _ = binary.Varint(packed) // a row of an earlier release ends before it
 	g.known = true

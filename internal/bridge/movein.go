@@ -149,6 +149,7 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 	}
 	return b.transact(ctx, func(tx *Tx) {
 		noteTotals(tx, earlier)
+		beginCourses(tx, earlier, b.API.Now().UnixMilli())
 		noConsumer := tx.attempt(func(err error) bool { return errorNumber(err) == errNoSuchTable }, func(tx *Tx) {
 			tx.Exec("UPDATE lanternhold_members m STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) USING (id) SET t.awarded = m.awarded, t.charged = m.charged")
 		})

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,7 +98,7 @@ func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
 		return nil
 	}
 	log, pairs, restore := readLog(tx, transfers), readGiven(tx, transfers), tx.mark(restores, "")
-	awards := readAwards(tx)
+	members := readCourses(tx, transfers)
 	var unloggedBeforeMs int64
 	if restore > 0 {
 		unloggedBeforeMs = tx.UpgradedAtMs()
@@ -106,11 +107,17 @@ func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
 	for i := range transfers {
 		t := &transfers[i]
 		b, hadBytes, hadSeeded := log[t.Member], t.Amounts != Amounts{}, t.SeededMs > 0
-		g, uncut := pairs.of[pair{t.Member, t.InfoHash}], t.Awarded
+		g, uncut := pairs.of[pair{t.Member, t.InfoHash}], t.rise()
 		told := t.PairTotals != nil && (!g.known || g.sinceMs == t.PairTotals.SinceMs)
 		err := cut(t, b, g)
 		if !t.onlyTotals {
-			awards.follow(t, uncut, told && err == nil)
+			below, lost := members[t.Member].follow(t, uncut, told && err == nil)
+			if below && t.Snatched {
+				t.Snatched = !hasRows(tx, site.Snatched(t.Member, t.SiteID))
+			}
+			if restore > 0 {
+				err = cmp.Or(err, lost)
+			}
 		}
 		t.SeedRepeated = hadSeeded && t.SeededMs == 0
 		if t.AtMs < unloggedBeforeMs {
@@ -122,7 +129,7 @@ func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
 	requireApproval(tx, doubt)
 	log.write(tx)
 	pairs.write(tx)
-	awards.write(tx)
+	members.write(tx)
 	return slices.DeleteFunc(transfers, isEmpty)
 }
 

@@ -104,10 +104,10 @@ func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
 			if bytes <= 0 {
 				continue
 			}
-			awarded := model.Scale(t.Awarded, bytes, -t.JudgedHeld)
-			d.bytes, t.JudgedHeld, t.Awarded, changed[d] = d.bytes-bytes, t.JudgedHeld+bytes, t.Awarded-awarded, true
+			share := model.Scale(t.Awarded, bytes, -t.JudgedHeld)
+			d.bytes, t.JudgedHeld, t.Awarded, changed[d] = d.bytes-bytes, t.JudgedHeld+bytes, t.Awarded-share, true
 			if t.SiteID == 0 && d.torrent != 0 {
-				attributed = append(attributed, Transfer{Member: t.Member, SiteID: d.torrent, AtMs: t.AtMs, Amounts: Amounts{Awarded: awarded}})
+				attributed = append(attributed, Transfer{Member: t.Member, SiteID: d.torrent, AtMs: t.AtMs, Amounts: Amounts{Awarded: share}})
 			}
 		}
 	}

@@ -154,3 +154,54 @@ func TestAWatcherCopiesALargeRemovalThatLasts(t *testing.T) {
 	watcher.awaitLog("a large removal is not copied yet")
 	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
 }
+
+// The trial's cluster has counted some of these bytes before the move, and the old tracker has paid those.
+func TestABackupFromBeforeTheMoveDoublesNoFigureByTorrent(t *testing.T) {
+	t.Parallel()
+	for _, transferFeed := range []bool{false, true} {
+		t.Run(fmt.Sprint("transfer feed ", transferFeed), func(t *testing.T) {
+			t.Parallel()
+			b := newSmallSite(t, unit3dSite, 2)
+			b.command("policy", "set", "--enforcement", "observe")
+			b.command("policy", "site", fmt.Sprint("--transfer-feed=", transferFeed))
+			b.register(2, id20(1))
+			b.register(0, id20(2))
+			seed := func(torrent int, uploaded int64) {
+				b.announce(peer{member: 1, hash: id20(torrent), uploaded: uploaded})
+			}
+			awaitAwarded := func(bytes int64) { b.awaitMember(1, func(m api.Member) bool { return m.Awarded == bytes }) }
+			seed(1, 0)
+			seed(2, 0)
+			b.download(2, 1, 0)
+			seed(1, 100)
+			awaitAwarded(100)
+			backup := b.backUp()
+			seed(2, 3000)
+			awaitAwarded(3100)
+
+			bridge := b.moveIn()
+			b.command("policy", "set", "--enforcement", "observe")
+			seed(1, 100)
+			seed(1, 20_100)
+			b.download(2, 1, 0)
+			b.download(2, 1, torrentBytes)
+			const figures = `SELECT (SELECT uploaded FROM users WHERE id = 1), SUM(uploaded), SUM(actual_uploaded), SUM(actual_downloaded),
+				(SELECT times_completed FROM torrents WHERE id = 1) FROM history`
+			b.await(figures, fmt.Sprintf("20000 20000 20000 %d 1", int64(torrentBytes)))
+
+			b.restore(backup, bridge)
+			seed(1, 20_100)
+			awaitAwarded(20_100)
+			seed(2, 3007)
+			b.download(2, 1, torrentBytes)
+			awaitAwarded(23_107)
+			if !transferFeed {
+				b.await("SELECT kind FROM lanternhold_approvals", "restore")
+				if output, err := b.approve("restore", "1"); err != nil {
+					t.Fatal(output, err)
+				}
+			}
+			b.await(figures, fmt.Sprintf("20007 20007 20007 %d 1", int64(torrentBytes)))
+		})
+	}
+}
