@@ -119,10 +119,11 @@ func (s *Service) openCursor(text string) (cursor feedCursor, restored bool, _ e
 	if cursor.epoch == s.Cluster.Epoch() {
 		return cursor, false, nil
 	}
+	sharedUntilMs := s.Directory.SharedUntilMs(cursor.epoch)
 	cursor.epoch = s.Cluster.Epoch()
 	for i := range cursor.shards {
-		cursor.shards[i].RewindForRestore()
-		cursor.transfers[i].RewindForRestore()
+		cursor.shards[i].RewindForRestore(sharedUntilMs)
+		cursor.transfers[i].RewindForRestore(sharedUntilMs)
 	}
 	return cursor, true, nil
 }

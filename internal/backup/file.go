@@ -2,12 +2,14 @@ package backup
 
 import (
 	"archive/zip"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"strconv"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -57,6 +59,10 @@ type Manifest struct {
 
 // mayLackClaims reports whether some upload in the ledgers may never get its verdict.
 func (m *Manifest) mayLackClaims() bool { return len(m.MayLack) > 0 || m.incomplete }
+
+func (m *Manifest) epoch() (uint64, error) {
+	return strconv.ParseUint(cmp.Or(m.Epoch, m.Cluster), 16, 64)
+}
 
 func (m *Manifest) setEpoch(epoch uint64) {
 	if name := clusterName(epoch); name != m.Cluster {

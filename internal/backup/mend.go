@@ -1,12 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
@@ -33,7 +31,7 @@ func (m *Manifest) mend(ctx context.Context, node datadir.Options, group fsm.Gro
 	if _, has := m.Shards[group.String()]; !has {
 		return fmt.Errorf("the backup is from before %v was split off", group)
 	}
-	epoch, err := strconv.ParseUint(cmp.Or(m.Epoch, m.Cluster), 16, 64)
+	epoch, err := m.epoch()
 	if err != nil {
 		return err
 	}

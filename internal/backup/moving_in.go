@@ -152,6 +152,7 @@ func (b *move) prepare(group fsm.Group, m fsm.StateMachine) error {
 		}
 		shard.NoteRestore()
 	case *ledger.Shard:
+		shard.ResumeFeed(b.manifest.MomentMs())
 		if shard.NoteRestore(b.manifest.Layout); b.manifest.mayLackClaims() {
 			marks := map[fsm.Group]uint64{}
 			for source, seqs := range b.marks {
@@ -161,6 +162,11 @@ func (b *move) prepare(group fsm.Group, m fsm.StateMachine) error {
 		}
 	case *directory.Directory:
 		shard.NoteRestore(b.manifest.MomentMs())
+		parent, err := b.manifest.epoch()
+		if err != nil || b.manifest.mayLackClaims() {
+			parent = 0
+		}
+		shard.NoteParent(parent)
 	}
 	return nil
 }

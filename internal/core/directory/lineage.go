@@ -29,6 +29,16 @@ func (d *Directory) Lineage() Lineage {
 	return d.lineage
 }
 
+// SharedUntilMs returns the time up to which this cluster's past is that of an earlier one, or zero if that is not known.
+func (d *Directory) SharedUntilMs(epoch uint64) int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.parent == 0 || d.parent != epoch {
+		return 0
+	}
+	return d.settings.RestoredToMs
+}
+
 func (s *state) awaitsLineage() bool { return s.members.rows == 0 && s.policy.Follows(model.Lineages) }
 
 // beginLineage follows a command that came while the directory awaited one.

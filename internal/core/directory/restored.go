@@ -29,6 +29,9 @@ func (d *Directory) NoteRestore(takenAtMs int64) {
 	d.settings.UpFromBackup, d.settings.DownFromBackup = true, true
 }
 
+// NoteParent takes the epoch of the cluster that the backup is of, or zero if it may lack something from before its moment. It needs feature level 7.
+func (d *Directory) NoteParent(epoch uint64) { d.parent = epoch }
+
 // LogLength returns the number of the audit log's last entry.
 func (d *Directory) LogLength() uint64 { return d.log.length }
 

@@ -34,5 +34,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 130, Empty: s.wording == Wording{}, Code: s.wording.Code},
 		codec.Section{Number: 131, Empty: s.casework.empty(), Code: s.casework.Code},
 		codec.Section{Number: 140, Empty: s.lineage == 0, Code: s.lineage.Code},
+		codec.Section{Number: 141, Empty: s.parent == 0, Code: func(c *codec.Coder) { codec.Uint(c, &s.parent) }},
 	)
 }

@@ -170,12 +170,19 @@ func (f *FeedCursor) Code(c *codec.Coder) {
 // AtMs returns the time of the last change of an account that the reader has seen.
 func (f *FeedCursor) AtMs() int64 { return int64(f.Accounts / positionsPerMs) }
 
-// RewindForRestore adapts a cursor from the cluster that this one was restored
-// from. Every account is sent again, since any may have gone back. Events start a
-// day earlier, in case the new machines' clocks are behind the old ones'.
-func (f *FeedCursor) RewindForRestore() {
-	f.Accounts, f.Events = 0, f.Events-min(f.Events, positionsPerDay)
+// RewindForRestore adapts a cursor from a cluster before a restore. Every account is sent again, since any may have
+// gone back. sharedUntilMs is the time up to which both clusters have the same events, or zero.
+func (f *FeedCursor) RewindForRestore(sharedUntilMs int64) {
+	f.Accounts, f.Events = 0, rewound(f.Events, sharedUntilMs)
 }
+
+// rewound goes back by up to a day, in case the new machines' clocks are behind the old ones', or the reader has followed another restore.
+func rewound(position uint64, sharedUntilMs int64) uint64 {
+	return min(position, max(position-min(position, positionsPerDay), uint64(sharedUntilMs)*positionsPerMs))
+}
+
+// ResumeFeed is for a restore. It puts all later changes after the backup's moment, whatever the new machines' clocks say.
+func (s *Shard) ResumeFeed(momentMs int64) { s.feed.advance(momentMs) }
 
 // FeedPage is what has changed since a cursor.
 type FeedPage struct {

@@ -90,8 +90,27 @@ func TestARestoreRepeatsNothing(t *testing.T) {
 	restored.deliver(first)
 	restored.NowMs -= windowMs / 2 // its clock is even a little behind
 	restored.deliver(outbox.Batch{Usage: append(third.Usage, second.Usage...)})
-	c.cursor.RewindForRestore()
+	c.cursor.RewindForRestore(0)
 	c.catchUpAndCheck(restored)
+}
+
+func TestAfterARestoreTheFeedGoesOnFromTheBackupsMomentEvenOnSlowClocks(t *testing.T) {
+	f, restored := start(t), start(t)
+	seeding := func(ms int64) outbox.Batch { return outbox.Batch{Usage: []outbox.Usage{{Member: 1, SeededMs: ms}}} }
+	f.deliver(seeding(1))
+	restored.deliver(seeding(1))
+	momentMs := f.NowMs + 10*windowMs
+	f.NowMs = momentMs + windowMs
+	f.deliver(seeding(2))
+	cursor := call(f, ReadFeed, FeedCursor{}).Next
+
+	restored.Leader.(*Shard).ResumeFeed(momentMs)
+	restored.Follower.(*Shard).ResumeFeed(momentMs)
+	restored.deliver(seeding(3))
+	cursor.RewindForRestore(momentMs)
+	if got := call(restored, ReadFeed, cursor).Activity; len(got) != 1 || got[0].SeededMs != 3 || got[0].AtMs >= momentMs {
+		t.Errorf("got %+v", got)
+	}
 }
 
 func TestOldEventsAreTrimmedAndTotalsAreNot(t *testing.T) {

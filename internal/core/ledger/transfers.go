@@ -180,7 +180,9 @@ type TransferCursor uint64
 func (t *TransferCursor) Code(c *codec.Coder) { codec.Uint(c, t) }
 
 // RewindForRestore is FeedCursor's.
-func (t *TransferCursor) RewindForRestore() { *t -= min(*t, positionsPerDay) }
+func (t *TransferCursor) RewindForRestore(sharedUntilMs int64) {
+	*t = TransferCursor(rewound(uint64(*t), sharedUntilMs))
+}
 
 // TransferPage is the transfers after a cursor.
 type TransferPage struct {
