@@ -4,8 +4,10 @@
 
 **How it showed.** One of two names stopped leading to the cluster, and the certificate expired for both.
 
-**Cause.** An order has all names and fails as a whole, and `suitable` takes no certificate that lacks one.
+**Cause.** An order has all names and fails as a whole, and `suitable` took no certificate that lacked one.
 
-**Still open,** and no fix was tried. An order could be repeated without the names that failed, and a node could prefer a valid certificate for some names to an expired one for all.
+**Fix.** A node takes a certificate for any of its names. An order that fails for a name is repeated without it, if that gains something: there is no certificate, the new one loses no name and is due or adds one, or half of the time from the renewal to the end has passed. Dropping a name at the first failure would end its HTTPS for one dead node behind it. The pause between orders ends at that halfway point. While a name is missing, the order for all is tried again every hour, and the status has its failure.
 
-**Test.** `TestKnownBugOneDeadNameEndsHTTPSForAll` in `internal/node/acme`.
+**Cost.** While the nodes' lists of names differ, a renewal by one with the shorter list replaces the others' certificate too, until a node with the longer one leads.
+
+**Tests.** `TestADeadNameIsLeftOutBeforeTheCertificateExpiresAndTakenBackLater`, against Pebble, and `TestAFailedOrderIsTriedAgainInTimeToLeaveANameOut`.

@@ -43,13 +43,18 @@ func parse(text []byte) *certificate {
 
 func (c *Config) heading() []byte { return fmt.Appendf(nil, "# Issued by %s\n", c.Directory) }
 
-// suitable is parse for a certificate with all the names, from this authority. So a change of either has a new one ordered.
+// suitable is parse for a certificate with any of the names, from this authority. So a change of that has a new one ordered.
 func (c *Config) suitable(text []byte) *certificate {
 	parsed := parse(text)
-	if parsed == nil || !bytes.HasPrefix(text, c.heading()) || slices.ContainsFunc(c.Names, func(name string) bool { return parsed.leaf.VerifyHostname(name) != nil }) {
+	if parsed == nil || !bytes.HasPrefix(text, c.heading()) || len(parsed.among(c.Names)) == 0 {
 		return nil
 	}
 	return parsed
+}
+
+// among returns those of some names that it has.
+func (c *certificate) among(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return c.leaf.VerifyHostname(name) != nil })
 }
 
 // valid is false for nil.
@@ -68,6 +73,11 @@ func (c *certificate) renewsAt() time.Time {
 		return c.leaf.NotAfter.Add(-c.lifetime() / 2)
 	}
 	return c.leaf.NotAfter.Add(-c.lifetime() / 3)
+}
+
+// dropsNamesAt is halfway from its renewal to its end. Until then a name that fails may only have met a node that is down.
+func (c *certificate) dropsNamesAt() time.Time {
+	return c.leaf.NotAfter.Add(-c.leaf.NotAfter.Sub(c.renewsAt()) / 2)
 }
 
 // IsProvisional reports whether a certificate is the stand-in of a node that has none.

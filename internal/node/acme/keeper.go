@@ -32,7 +32,7 @@ type Keeper struct {
 	logger *slog.Logger
 
 	mu sync.Mutex
-	// held is nil until this node has one for its names, from its authority. stored says that the file has it.
+	// held is nil until this node has one for any of its names, from its authority. stored says that the file has it.
 	held    *certificate
 	stored  bool
 	failure string
@@ -162,7 +162,7 @@ func (k *Keeper) adopt(text []byte) {
 		k.logger.Error("the new certificate could not be stored, so it is not served", "error", err)
 		return
 	}
-	k.logger.Info("this node has a new certificate", "names", k.Names, "expires", offered.leaf.NotAfter)
+	k.logger.Info("this node has a new certificate", "names", offered.among(k.Names), "expires", offered.leaf.NotAfter)
 }
 
 // Status returns when the certificate will be renewed, unless there is none, and why the last attempt here failed.

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -27,6 +28,11 @@ func issued(t *testing.T, c Config, age time.Duration) []byte {
 		t.Fatal(err)
 	}
 	template := &x509.Certificate{DNSNames: c.Names, NotBefore: time.Now().Add(-age), NotAfter: time.Now().Add(90*day - age)}
+	for _, name := range c.Names {
+		if ip := net.ParseIP(name); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		}
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		t.Fatal(err)

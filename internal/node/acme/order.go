@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/mholt/acmez/v3"
@@ -96,40 +97,86 @@ func (k *Keeper) isDue(ctx context.Context) bool {
 			k.orders.recalled = held.digest
 		}
 	}
-	return k.orders.recalled == held.digest
+	return k.orders.recalled == held.digest || len(held.among(k.Names)) < len(k.Names)
 }
 
 func (k *Keeper) order(ctx context.Context, cluster Cluster) {
 	var text []byte
 	err := k.pauseFor(firstPause) // a node that cannot write would waste the certificate
 	if err == nil {
-		text, err = k.obtain(ctx, cluster)
+		text, err = k.obtainMost(ctx, cluster)
 	}
-	if ctx.Err() != nil && err != nil {
+	if ctx.Err() != nil && text == nil {
 		return
+	}
+	if text != nil {
+		k.adopt(text)
+		cluster.ask(question{Offer: text})
 	}
 	if err != nil {
-		k.orders.pause = min(max(4*k.orders.pause, firstPause), longestPause)
-		// A restart ends the node's own longer pauses, since it often follows a repair. It does not end the authority's.
-		if asked := min(time.Until(k.orders.asked.until), askedPauseMax); asked > k.orders.pause {
-			err = errors.Join(err, k.pauseFor(asked))
-		} else {
-			k.orders.nextAt = time.Now().Add(k.orders.pause)
-		}
-		k.logger.Warn("no certificate was issued", "names", k.Names, "error", err, "next_try", k.orders.nextAt)
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.failure = err.Error()
-		return
+		k.noteFailure(err)
+	} else {
+		k.orders.pause = 0
 	}
-	k.adopt(text)
-	cluster.ask(question{Offer: text})
 	// Whatever makes a new certificate due at once, such as a wrong clock, must not use up the authority's quota in minutes.
-	k.orders.pause, k.orders.nextAt = 0, time.Now().Add(k.current().lifetime()/100)
+	if text != nil && (err == nil || time.Until(k.orders.nextAt) < k.current().lifetime()/100) {
+		k.orders.nextAt = time.Now().Add(k.current().lifetime() / 100)
+	}
+}
+
+func (k *Keeper) noteFailure(err error) {
+	k.orders.pause = min(max(4*k.orders.pause, firstPause), longestPause)
+	pause := k.orders.pause
+	if held := k.current(); held != nil && time.Now().Before(held.dropsNamesAt()) {
+		pause = min(pause, time.Until(held.dropsNamesAt()))
+	}
+	// A restart ends the node's own longer pauses, since it often follows a repair. It does not end the authority's.
+	if asked := min(time.Until(k.orders.asked.until), askedPauseMax); asked > pause {
+		err = errors.Join(err, k.pauseFor(asked))
+	} else {
+		k.orders.nextAt = time.Now().Add(pause)
+	}
+	k.logger.Warn("no certificate was issued for all the names", "names", k.Names, "error", err, "next_try", k.orders.nextAt)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.failure = err.Error()
+}
+
+// obtainMost orders again without the names that fail, since an order fails as a whole. It may return both a certificate and an error.
+func (k *Keeper) obtainMost(ctx context.Context, cluster Cluster) (_ []byte, failures error) {
+	for names := k.Names; ; {
+		text, err := k.obtain(ctx, cluster, names)
+		if failures = errors.Join(failures, err); err == nil {
+			return text, failures
+		}
+		rest := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return blames(err, name) })
+		if len(rest) == 0 || len(rest) == len(names) || !k.gainsBy(rest) {
+			return nil, failures
+		}
+		names = rest
+	}
+}
+
+// blames reports whether an order has failed because of a name.
+func blames(err error, name string) bool {
+	problem, _ := errors.AsType[protocol.Problem](err)
+	checked, _ := problem.Resource.(protocol.Authorization)
+	return strings.EqualFold(checked.Identifier.Value, name) ||
+		slices.ContainsFunc(problem.Subproblems, func(p protocol.Subproblem) bool { return strings.EqualFold(p.Identifier.Value, name) })
+}
+
+// gainsBy reports whether a new certificate for only some of the names is better than the present one.
+func (k *Keeper) gainsBy(names []string) bool {
+	held := k.current()
+	if held == nil || !time.Now().Before(held.dropsNamesAt()) || k.orders.recalled == held.digest {
+		return true
+	}
+	kept := len(held.among(names))
+	return kept == len(held.among(k.Names)) && (kept < len(names) || time.Now().After(held.renewsAt()))
 }
 
 // obtain returns the content of a new file.
-func (k *Keeper) obtain(ctx context.Context, cluster Cluster) ([]byte, error) {
+func (k *Keeper) obtain(ctx context.Context, cluster Cluster, names []string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	accountKey, err := k.accountKey()
@@ -148,12 +195,13 @@ func (k *Keeper) obtain(ctx context.Context, cluster Cluster) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	chains, err := client.ObtainCertificateForSANs(ctx, account, key, k.Names)
+	chains, err := client.ObtainCertificateForSANs(ctx, account, key, names)
 	if err != nil {
 		return nil, err
 	}
 	for _, chain := range chains {
-		if text := slices.Concat(k.heading(), bytes.TrimSpace(chain.ChainPEM), []byte("\n"), keyPEM); k.suitable(text) != nil {
+		text := slices.Concat(k.heading(), bytes.TrimSpace(chain.ChainPEM), []byte("\n"), keyPEM)
+		if issued := k.suitable(text); issued != nil && len(issued.among(names)) == len(names) {
 			return text, nil
 		}
 	}
