@@ -3,7 +3,6 @@ package frontend
 import (
 	"context"
 	"errors"
-	"net/http"
 	"sync"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
-	"github.com/lanternhold/lanternhold/internal/frontend/reply"
 	"github.com/lanternhold/lanternhold/internal/frontend/uplink"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -66,8 +64,7 @@ func (r *Remote) serve(x *port.Exchange) {
 
 func (r *Remote) tryAgain(x *port.Exchange) {
 	r.unanswered.Inc()
-	x.Body = reply.TryAgain(x.Body, reasonUnavailable, randomRetrySec())
-	x.Finish(http.StatusServiceUnavailable)
+	x.Finish(putOff(x, reasonUnavailable, randomRetrySec()))
 }
 
 func (r *Remote) pressure() (_ admit.Pressure, idleCheckEvery time.Duration) {

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math/rand/v2"
@@ -253,8 +254,20 @@ func (r *request) tryAgain(why outcome) {
 		reason = "tracker has no memory for new peers, try again"
 	default:
 	}
-	r.exchange.Body = reply.TryAgain(r.exchange.Body, reason, r.server.retrySec())
-	r.finish(why, http.StatusServiceUnavailable)
+	r.finish(why, putOff(r.exchange, reason, r.server.retrySec()))
+}
+
+// putOff writes the reply to a request that cannot be served now, and returns its status. Transmission counts failed
+// scrapes with failed announces, and waits longer after each, up to two hours. So its scrapes are not told of a failure.
+func putOff(x *port.Exchange, reason string, retrySec int64) (status int) {
+	if bytes.HasPrefix(x.UserAgent, []byte("Transmission/")) {
+		if target, err := query.ParseTarget(x.Target); err == nil && target.Action == query.ActionScrape {
+			x.Body = reply.NoScrape(x.Body, reason)
+			return http.StatusOK
+		}
+	}
+	x.Body = reply.TryAgain(x.Body, reason, retrySec)
+	return http.StatusServiceUnavailable
 }
 
 func randomRetrySec() int64 { return retrySecMin + rand.Int64N(retrySecMax-retrySecMin+1) }

@@ -1,11 +1,12 @@
 package frontend
 
 import (
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // fullPort returns the URL of a port at which every request is surplus.
@@ -48,13 +49,30 @@ func TestOnlyEventsOfASurplusAreServed(t *testing.T) {
 }
 
 // Transmission counts failed scrapes with failed announces, and waits longer after each.
-func TestKnownBugRefusedScrapesKeepTransmissionAway(t *testing.T) {
-	f := start(t)
-	full := f.fullPort(t)
-	response, err := http.Get(full + "/scrape/" + passkey + "?info_hash=" + hashA)
-	if err != nil {
-		t.Fatal(err)
+func TestOnlyTransmissionsScrapesArePutOffWithoutAFailure(t *testing.T) {
+	const failure, scrape = "d14:failure reason", "/scrape/" + passkey + "?info_hash=" + hashA
+	full := start(t).fullPort(t)
+	for _, c := range []struct {
+		agent, target string
+		status        int
+		body          string
+	}{
+		{"Transmission/3.00", scrape, http.StatusOK, "d15:warning message26:tracker is busy, try againe"},
+		{"Transmission/3.00", announce, http.StatusServiceUnavailable, failure},
+		{"qBittorrent/4.6.0", scrape, http.StatusServiceUnavailable, failure},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, full+c.target, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Header.Set("User-Agent", c.agent)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		if _ = response.Body.Close(); response.StatusCode != c.status || !strings.HasPrefix(string(body), c.body) {
+			t.Errorf("%s asks for %s, and gets %d %s", c.agent, c.target, response.StatusCode, body)
+		}
 	}
-	_ = response.Body.Close()
-	knownbug.ExpectUnsized(t, response.StatusCode == http.StatusOK, "a scrape that cannot be served gets status %d", response.StatusCode)
 }

@@ -6,6 +6,10 @@
 
 **Cause.** It counts failed scrapes with failed announces, and waits longer after each.
 
-**Still open,** and no fix was tried. The tester's stand-in answered such scrapes with 200 and no files, which brought it back in 262 s. That reply now means that the torrents are unregistered, so the promise on scrapes has to be weighed first.
+**Fix.** A scrape with Transmission's user agent that cannot be served gets 200 and only a `warning message`, at nodes and front-end nodes. Transmission takes that for a success, which resets its count. With the tester's script, 3.00 was back 5 minutes after the outage. Version 4 was only read: its parser takes a reply without `files`.
 
-**Test.** `TestKnownBugRefusedScrapesKeepTransmissionAway` in `internal/frontend`.
+**Not chosen.** The tester's remedy, an empty `files`, says that the torrents are unregistered. The same reply for every client would hide an outage from monitors and proxies, and our own benchmark and reach check would have taken it for an answer.
+
+**What is left.** Failed announces still make it wait longer, until its next scrape. Nothing helps where no node or front-end node answers, or at a URL that it does not scrape.
+
+**Test.** `TestOnlyTransmissionsScrapesArePutOffWithoutAFailure` in `internal/frontend`.

@@ -91,6 +91,11 @@ func Scrape(dst []byte, files []File) []byte {
 	return append(dst, "ee"...)
 }
 
+// NoScrape appends a reply that is no failure, and says nothing of any torrent. An empty files would call them all unregistered.
+func NoScrape(dst []byte, reason string) []byte {
+	return append(appendString(append(dst, "d15:warning message"...), reason), 'e')
+}
+
 // Failure appends a final refusal.
 func Failure(dst []byte, reason string) []byte {
 	return append(appendString(append(dst, "d14:failure reason"...), harmless(reason)), 'e')
