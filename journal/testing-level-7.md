@@ -32,10 +32,9 @@ These come from reading, unless they say otherwise.
 **Bridges**
 
 - Emptying the members' table with `TRUNCATE` and refilling it slowly makes the bridge exit, where 0.7.0 waited. That showed twice on real processes, and is perhaps right, since a newcomer could get a used id meanwhile.
-- Moving into a trial's cluster, and then restoring a backup from before the move, doubled the figures by torrent in a real run, as with 0.7.0.
-- After a restore under `hold`, the allowance may pay another torrent than before, and L10's fix would then pay both.
+- After a restore under `hold`, the allowance may pay another torrent than before, and L10's fix would then pay both. Those are different bytes, each is paid once, and the excess is at most one allowance.
 - A fresh snatch during a gap's catch-up may be dated a week back.
-- The example may exit for any member with totals that was registered only at the tracker.
+- The example exits for a member with totals that only the tracker has. It says what to do.
 
 **Backups and the status**
 
@@ -47,7 +46,6 @@ These come from reading, unless they say otherwise.
 ## What the fixes left, without a test that shows it
 
 - `replaceLog` leaves a child shard's files on the disk.
-- After a restore, the feed repeats a whole day's transfers.
 - A site west of UTC gets UTC until a member visits, and leech time is missed while no bridge runs (S40).
 - L10 remains for new upload on the same torrent, and in the example.
 - The feed cannot tell apart two clusters that both had members before level 7 (J52).

@@ -9,5 +9,3 @@
 **Not fixed.** There was no time for an attempt. The remedy is to pay the last claims only of members in good standing, up to what each torrent's leechers still lacked. The bridge cannot do that alone, since it sees awards by member, and only after the verdict. It needs a stage of the ledger, in which a leecher's `left` at the closing backs claims as download would. Leaving the stage alone and ending with the default release would spare only the cheats that are suspect already, and the unbacked last claims could make honest members so.
 
 **Test.** `TestKnownBugASiteThatLeavesPaysItsLastClaimsUnchecked`.
-
-**Also not reached.** After a restore the feed repeats a whole day's transfers. Nothing is written twice, but credit can be hours late on a large site. That was not measured.
