@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/frontend/reply"
 )
 
@@ -108,14 +109,14 @@ func (r *request) decide(barrier error) {
 		r.denial = err
 		r.proceed()
 	case errors.Is(err, directory.ErrMovingIn):
-		r.deny(err)
+		r.deny(err, new(model.Receipt))
 	default:
-		r.onceUseIsNoted(func() { r.deny(err) })
+		r.onceUseIsNoted(func() { r.deny(err, new(model.Receipt)) })
 	}
 }
 
-// deny shows the client why the directory refuses it.
-func (r *request) deny(err error) {
+// deny shows the client why the directory refuses it. The ticket is empty unless a shard has counted the announce.
+func (r *request) deny(err error, ticket *model.Receipt) {
 	switch r.shown = err; {
 	case errors.Is(err, directory.ErrMovingIn):
 		r.tryAgain(outcomeUnavailable)
@@ -127,5 +128,5 @@ func (r *request) deny(err error) {
 	default:
 		r.exchange.Body = reply.Failure(r.exchange.Body, r.server.directory.Word(err, r.target.Passkey))
 	}
-	r.conclude(outcomeRefused)
+	r.conclude(outcomeRefused, ticket)
 }

@@ -109,6 +109,7 @@ type Server struct {
 	limits      *limit.Members
 	fresh       freshness
 	misses      chan *request
+	endings     *endings
 	slotTurns   slotTurns
 	passkeyUses *passkeyUses
 	overloads   [fsm.ShardsMax]overload
@@ -134,7 +135,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger, admission: config.Admission, challenge: config.Challenge,
 		gate: admit.NewGate(announcesInFlightMax, electionQueueMax()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
 		limits: limit.New(), slotTurns: newSlotTurns(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
-		passkeyUses: newPasskeyUses(cluster), proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
+		endings: newEndings(), passkeyUses: newPasskeyUses(cluster), proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
 	}
 	s.traffic = cmp.Or(config.Traffic, new(traffic.Log))
 	if s.latest = config.Latest; s.latest == nil {

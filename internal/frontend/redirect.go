@@ -26,14 +26,12 @@ func (r *request) lostReceipt() bool {
 
 // conclude sends the body of an announce that its shard has applied, as a redirect if the shard asks for one.
 // Whatever it asks, a request that follows a redirect gets no other.
-func (r *request) conclude(why outcome) {
-	ticket := r.result.Ticket
-	r.result = model.AnnounceReply{} // it points into the cluster's buffer
+func (r *request) conclude(why outcome, ticket *model.Receipt) {
 	if ticket.Empty() || r.returned.NoRedirect || r.returned.Unread {
 		r.finish(why, http.StatusOK)
 		return
 	}
 	r.noteRedirect()
-	r.exchange.Location = r.target.AppendLocation(r.exchange.Location, &r.announce.PeerID, &ticket)
+	r.exchange.Location = r.target.AppendLocation(r.exchange.Location, &r.announce.PeerID, ticket)
 	r.finish(outcomeRedirected, http.StatusFound)
 }

@@ -47,13 +47,11 @@ type request struct {
 	returned   model.Returned // as it came
 	conditions directory.Conditions
 	compact    bool
-	command    []byte
-	result     model.AnnounceReply
-	counting   model.Counted       // from result, which conclude drops
+	counting   model.Counted       // from its shard's reply
 	shown      error               // the refusal that the client is given, if any
 	denial     error               // to be shown once the announce is counted
 	onReply    func([]byte, error) // acknowledge, bound once
-	onAttempt  func([]byte, error) // attemptEnded, likewise
+	onAttempt  func([]byte, error) // passes an outcome on to attemptEnded
 	group      fsm.Group
 	submitted  func([]byte, error)
 
@@ -62,7 +60,8 @@ type request struct {
 
 func newRequest(s *Server) *request {
 	r := &request{server: s}
-	r.onReply, r.onAttempt = r.acknowledge, r.attemptEnded
+	r.onReply = r.acknowledge
+	r.onAttempt = func(answer []byte, err error) { s.endings.add(r, answer, err) }
 	return r
 }
 
@@ -191,19 +190,20 @@ func (r *request) acknowledge(answer []byte, err error) {
 	if errors.Is(err, fsm.ErrUnavailable) {
 		r.server.gate.ObserveFailure(time.Since(r.exchange.Arrived))
 	}
+	var result model.AnnounceReply
 	if err == nil {
-		err = torrent.DecodeAnnounceReply(answer, &r.result)
+		err = torrent.DecodeAnnounceReply(answer, &result)
 	}
 	if err != nil {
 		r.refuse(err)
 		return
 	}
-	if r.counting = r.result.Counted; r.denial != nil {
-		r.deny(r.denial)
+	if r.counting = result.Counted; r.denial != nil {
+		r.deny(r.denial, &result.Ticket)
 		return
 	}
-	reply.DropWithheld(&r.result)
-	r.exchange.Body = reply.Announce(r.exchange.Body, &r.result, r.compact)
+	reply.DropWithheld(&result)
+	r.exchange.Body = reply.Announce(r.exchange.Body, &result, r.compact)
 	if r.conditions.Warning != "" {
 		r.exchange.Body = reply.AddWarning(r.exchange.Body, r.conditions.Warning)
 	} else if reply.IsServicePort(r.announce.Addr.Port()) {
@@ -215,7 +215,7 @@ func (r *request) acknowledge(answer []byte, err error) {
 	wait := time.Since(r.exchange.Arrived)
 	r.server.gate.Observe(wait)
 	r.server.metrics.latency.Observe(wait.Seconds())
-	r.conclude(outcomeOK)
+	r.conclude(outcomeOK, &result.Ticket)
 }
 
 // refuse shows a final refusal to the client, and hides any other error.
@@ -284,6 +284,5 @@ func (r *request) finish(why outcome, status int) {
 	}
 	r.counting, r.shown = model.Counted{}, nil
 	r.exchange, r.hashes, r.denial, r.submitted = nil, nil, nil, nil
-	r.result.Ticket = model.Receipt{}
 	x.Finish(status)
 }

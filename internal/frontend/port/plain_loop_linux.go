@@ -1,13 +1,12 @@
 package port
 
 import (
-	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lanternhold/lanternhold/internal/frontend/fetch"
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 )
 
@@ -37,7 +36,7 @@ type plainLoop struct {
 	keepers []*loop
 	// nextKeeper is the place among them of the loop that got the last kept connection.
 	nextKeeper int
-	kept       map[int32]*keptConnection // by descriptor
+	kept       keptConnections
 	// received has what a turn has read. It is all handled afterwards, since each system
 	// call pushes the parser's and the handler's code out of the processor's cache.
 	received []*Exchange
@@ -51,34 +50,8 @@ type plainLoop struct {
 	expiredAt                    time.Time // for the first loop
 }
 
-// keptConnection is in its loop's epoll set between two requests. It stays there during one, unless more comes.
-type keptConnection struct {
-	waiter
-	fd      int
-	remote  netip.Addr
-	preface preface
-	via     Proxy
-
-	answering bool
-	// watched says that it was in the set when it was last empty.
-	watched bool
-
-	mu     sync.Mutex // keeps an eviction from reaching a descriptor that has been reused
-	closed bool
-}
-
-// Close evicts the connection. Its loop then finds it ended.
-func (k *keptConnection) Close() error {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.closed {
-		return nil
-	}
-	return unix.Shutdown(k.fd, unix.SHUT_RDWR)
-}
-
 func newPlainLoop(ring []*loop, own *loop) worker {
-	return &plainLoop{loop: own, keepers: ring[:max(1, len(ring)/2)], kept: map[int32]*keptConnection{}}
+	return &plainLoop{loop: own, keepers: ring[:max(1, len(ring)/2)]}
 }
 
 func (l *plainLoop) stopAccepting() { l.stopped = true }
@@ -86,16 +59,22 @@ func (l *plainLoop) stopAccepting() { l.stopped = true }
 func (l *plainLoop) turn() {
 	began := time.Now()
 	finished, rung := l.finished()
-	for _, x := range finished {
-		l.send(x, began)
+	for batch := range slices.Chunk(finished, fetch.BatchMax) {
+		l.fetchFinished(batch)
+		for _, x := range batch {
+			l.send(x, began)
+		}
 	}
 	polledAt, knocked := time.Now(), false
 	ready, all := l.poller.Ready(l.events[:])
-	for _, event := range ready {
-		if k := l.kept[event.Fd]; k != nil {
-			l.readKept(k)
-		} else {
-			knocked = true
+	for batch := range slices.Chunk(ready, fetch.BatchMax) {
+		l.fetchReady(batch)
+		for _, event := range batch {
+			if k := l.kept.of(int(event.Fd)); k != nil {
+				l.readKept(k)
+			} else {
+				knocked = true
+			}
 		}
 	}
 	if all {
@@ -134,6 +113,30 @@ func (l *plainLoop) turn() {
 		l.timer.Sleep(gatherTime)
 	default:
 		l.park()
+	}
+}
+
+func (l *plainLoop) fetchFinished(batch []*Exchange) {
+	for _, x := range batch {
+		fetch.Value(x)
+	}
+	for _, x := range batch {
+		x.FetchBody()
+		l.kept.fetch(x.socket)
+	}
+}
+
+// fetchReady also fetches the exchanges that the requests will be read into.
+func (l *plainLoop) fetchReady(batch []unix.EpollEvent) {
+	for _, event := range batch {
+		l.kept.fetch(int(event.Fd))
+	}
+	next := l.free[max(0, len(l.free)-len(batch)):]
+	for _, x := range next {
+		fetch.Value(x)
+	}
+	for _, x := range next {
+		fetch.Bytes(x.in[:min(cap(x.in), usualBytes)])
 	}
 }
 
@@ -226,7 +229,7 @@ func (l *plainLoop) handle(batch []*Exchange) {
 			continue
 		}
 		x.replies, lone = &l.replies, append(lone, x)
-		if x.keepAlive && l.kept[int32(x.socket)] == nil {
+		if x.keepAlive && l.kept.of(x.socket) == nil {
 			x.replies = l.chooseKeeper()
 		}
 	}
@@ -261,10 +264,11 @@ func (l *plainLoop) send(x *Exchange, now time.Time) {
 	}
 	l.out = x.appendResponse(l.out[:0])
 	n, errno := socket.Send(fd, l.out)
-	k := l.kept[int32(fd)]
+	k := l.kept.of(fd)
 	if k == nil && l.poller.Control(unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN) == nil {
-		k = &keptConnection{fd: fd, remote: x.remote, preface: x.preface, via: x.Via}
-		k.socket, l.kept[int32(fd)] = k, k
+		k = &keptConnection{keptState: keptState{fd: fd, remote: x.remote, preface: x.preface, via: x.Via}}
+		k.socket = k
+		l.kept.set(fd, k)
 	}
 	switch {
 	case k == nil || n < len(l.out) || errno != 0:
@@ -279,8 +283,8 @@ func (l *plainLoop) send(x *Exchange, now time.Time) {
 
 // unwatch forgets a connection that is not waiting, if it is a kept one.
 func (l *plainLoop) unwatch(fd int) {
-	if l.kept[int32(fd)] != nil {
-		delete(l.kept, int32(fd))
+	if l.kept.of(fd) != nil {
+		l.kept.set(fd, nil)
 		_ = l.poller.Control(unix.EPOLL_CTL_DEL, fd, 0) // it is in the set
 	}
 }
