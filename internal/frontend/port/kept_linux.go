@@ -9,6 +9,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/fetch"
 )
 
+// keptEvents are reported once, for what arrives. Otherwise the kernel would look at each socket again in the next turn.
+const keptEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+
 // keptConnection is in its loop's epoll set between two requests. It stays there during one, unless more comes.
 type keptConnection struct {
 	waiter

@@ -71,7 +71,7 @@ func (l *plainLoop) turn() {
 		l.fetchReady(batch)
 		for _, event := range batch {
 			if k := l.kept.of(int(event.Fd)); k != nil {
-				l.readKept(k)
+				l.readKept(k, event.Events)
 			} else {
 				knocked = true
 			}
@@ -190,7 +190,7 @@ func (x *Exchange) readSocket(fd int) (errno unix.Errno) {
 	return errno
 }
 
-func (l *plainLoop) readKept(k *keptConnection) {
+func (l *plainLoop) readKept(k *keptConnection, events uint32) {
 	if k.answering {
 		l.unwatch(k.fd)
 		return
@@ -209,7 +209,10 @@ func (l *plainLoop) readKept(k *keptConnection) {
 	if k.watched {
 		emptyAt = l.keptEmptyAt
 	}
-	k.answering, k.watched = true, len(x.in) < cap(x.in)
+	k.answering, k.watched = true, true
+	if events != unix.EPOLLIN || len(x.in) == min(cap(x.in), HeadBytesMax) {
+		l.unwatch(k.fd) // More bytes or the end may be left, and only joining the set anew has that reported.
+	}
 	l.receive(k.fd, x, emptyAt)
 }
 
@@ -265,7 +268,7 @@ func (l *plainLoop) send(x *Exchange, now time.Time) {
 	l.out = x.appendResponse(l.out[:0])
 	n, errno := socket.Send(fd, l.out)
 	k := l.kept.of(fd)
-	if k == nil && l.poller.Control(unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN) == nil {
+	if k == nil && l.poller.Control(unix.EPOLL_CTL_ADD, fd, keptEvents) == nil {
 		k = &keptConnection{keptState: keptState{fd: fd, remote: x.remote, preface: x.preface, via: x.Via}}
 		k.socket = k
 		l.kept.set(fd, k)

@@ -1,6 +1,7 @@
 package port
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 )
 
 func answerAtOnce(x *Exchange) {
@@ -141,5 +144,33 @@ func TestALoopAllocatesNothingForARequest(t *testing.T) {
 		ask(kept, again)
 	}); allocations > 0 {
 		t.Errorf("a new and a kept connection take %v allocations", allocations)
+	}
+}
+
+// The kernel reports a kept connection once for all that came together, and the loop reads only once.
+func TestNothingThatCameWithARequestIsOverlooked(t *testing.T) {
+	s := listen(t, Config{}, answerAtOnce)
+	t.Run("the end", func(t *testing.T) {
+		conn := keep(t, s)
+		raw, err := conn.Conn.(*net.TCPConn).SyscallConn()
+		if err == nil {
+			err = raw.Control(func(fd uintptr) {
+				socket.SendLast(int(fd), []byte(keptRequest))
+				socket.CloseWrite(int(fd))
+			})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.expect(t, http.StatusOK, "/kept")
+		conn.expectClosed(t)
+	})
+	for _, size := range []int{bufferBytes, HeadBytesMax} {
+		t.Run(fmt.Sprint("a request after one of ", size), func(t *testing.T) {
+			filling := strings.Replace(keptRequest, " H", strings.Repeat("t", size-len(keptRequest))+" H", 1)
+			conn := keep(t, s).send(t, filling+lastRequest)
+			conn.expect(t, http.StatusOK, "/keptt")
+			conn.expect(t, http.StatusOK, "/last")
+		})
 	}
 }
