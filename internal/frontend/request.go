@@ -53,6 +53,7 @@ type request struct {
 	onReply    func([]byte, error) // acknowledge, bound once
 	onAttempt  func([]byte, error) // passes an outcome on to attemptEnded
 	group      fsm.Group
+	overdue    bool // expiresAt has been put off, so the command must state its age
 	submitted  func([]byte, error)
 
 	hashes []model.InfoHash // a scrape's

@@ -51,10 +51,12 @@ func (f *fixture) through(cluster *hookedCluster) *fixture {
 	return f.on(cluster)
 }
 
-func (f *fixture) on(cluster Cluster) *fixture {
+func (f *fixture) on(cluster Cluster) *fixture { return f.onLayout(cluster, f.server.layout) }
+
+func (f *fixture) onLayout(cluster Cluster, layout fsm.ShardMap) *fixture {
 	node := *f
 	var err error
-	if node.server, err = Start(Config{Listen: "127.0.0.1:0", Layout: f.server.layout, Logger: slog.New(slog.DiscardHandler)}, f.local, cluster); err != nil {
+	if node.server, err = Start(Config{Listen: "127.0.0.1:0", Layout: layout, Logger: slog.New(slog.DiscardHandler)}, f.local, cluster); err != nil {
 		f.Fatal(err)
 	}
 	f.Cleanup(func() { _ = node.server.Close() })

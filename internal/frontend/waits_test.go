@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -189,5 +190,37 @@ func TestARequestThatIsOutOfTimeWaitsForNoFurtherBarrier(t *testing.T) {
 	unknown := "/" + strings.Repeat("f", len(passkey)) + "/scrape?info_hash=" + hashA
 	if got := behindDoor(t, node, unknown, 0, waitMax, func() { cluster.step <- struct{}{} }); got != http.StatusServiceUnavailable {
 		t.Errorf("got %d", got)
+	}
+}
+
+// splittingCluster lets the first attempt at an announce expire, and splits its shard before the second.
+type splittingCluster struct {
+	*fakeCluster
+	layout   atomic.Pointer[fsm.Layout]
+	commands chan []byte
+}
+
+func (c *splittingCluster) SubmitBy(_ fsm.Group, command []byte, _ time.Time, done func([]byte, error)) {
+	switch c.commands <- slices.Clone(command); len(c.commands) {
+	case 1:
+		done(nil, fsm.ErrExpired)
+	case 2:
+		c.layout.Store(new(c.layout.Load().Largest()))
+		done(fsm.AppendError(nil, fsm.ErrMoved), nil)
+	default:
+		done(nil, fsm.ErrNoMemory)
+	}
+}
+
+func TestAnOverdueAnnounceStatesItsAgeToTheChildOfASplit(t *testing.T) {
+	f := startWith(t, model.DefaultPolicy(6000, 6000))
+	cluster := &splittingCluster{fakeCluster: f.fakeCluster, commands: make(chan []byte, 100)}
+	cluster.layout.Store(new(f.server.layout()))
+	f.onLayout(cluster, func() fsm.Layout { return *cluster.layout.Load() }).expect(announce, http.StatusServiceUnavailable, "try again")
+	if len(cluster.commands) < 3 {
+		t.Fatalf("it took %d attempts, so it has not followed the split", len(cluster.commands))
+	}
+	if usual, overdue, moved := <-cluster.commands, <-cluster.commands, <-cluster.commands; usual[0] == overdue[0] || !slices.Equal(moved, overdue) {
+		t.Errorf("after %x and %x, the child got %x", usual, overdue, moved)
 	}
 }
