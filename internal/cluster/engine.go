@@ -52,6 +52,7 @@ type engine struct {
 	ready, inService atomic.Bool
 	diskFull         atomic.Bool
 	busyPercent      atomic.Int32
+	hurried          atomic.Bool // see replica.Snapshots
 	// currentPlan is the last version of the roster that was known to be its latest.
 	currentPlan atomic.Pointer[roster.Plan]
 	// restores has a place for each core. More at once would only add memory.

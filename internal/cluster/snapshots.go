@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // Further saves and sends wait their turn. Each takes a core while it runs.
@@ -20,6 +21,9 @@ const (
 	savesMax = 2
 	sendsMax = 3
 )
+
+// spreadBytesPerSec of a snapshot take about a quarter of a core. That is well above the pace at which the Host saves.
+const spreadBytesPerSec = 64 << 20
 
 // snapshots implements replica.Snapshots.
 type snapshots struct {
@@ -36,7 +40,7 @@ func (s *snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte],
 	queues.files.push(func() {
 		size := 0
 		counted := func(write func([]byte) bool) {
-			queues.interleave(pieces)(func(piece []byte) bool {
+			s.spread(queues.interleave(pieces))(func(piece []byte) bool {
 				size += len(piece)
 				return write(piece)
 			})
@@ -45,6 +49,23 @@ func (s *snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte],
 			s.inbox.enqueue(func() { done(size) })
 		}
 	})
+}
+
+func (s *snapshots) Hurry(hurried bool) { s.hurried.Store(hurried) }
+
+// spread rests between pieces while nobody waits for them.
+func (e *engine) spread(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
+	return func(use func([]byte) bool) {
+		var spread yield.Spread
+		pieces(func(piece []byte) bool {
+			if !e.hurried.Load() {
+				if rest := spread.RestAfter(len(piece), spreadBytesPerSec); rest > 0 {
+					sleep.For(e.ctx, rest)
+				}
+			}
+			return use(piece)
+		})
+	}
 }
 
 func (s *snapshots) save(group fsm.Group, index uint64, pieces iter.Seq[[]byte]) bool {

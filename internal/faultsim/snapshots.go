@@ -38,6 +38,9 @@ func (s snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], 
 	})
 }
 
+// Hurry changes nothing, since a run draws how long each save and each of its pieces takes.
+func (snapshots) Hurry(bool) {}
+
 func (p *process) saveDelay() time.Duration {
 	return p.world.between(time.Millisecond, 50*time.Millisecond) + p.syncDelay
 }

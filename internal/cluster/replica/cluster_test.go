@@ -63,6 +63,7 @@ type testNode struct {
 	// unsynced holds the ends of its writes, unless it is nil.
 	unsynced []func()
 	syncs    int
+	hurried  bool
 	// skewMs is how far its wall clock is ahead.
 	skewMs int64
 	// jams lists the nodes to which its links are congested.
@@ -226,6 +227,7 @@ func (s testSnapshots) Load(group fsm.Group, index uint64, m fsm.StateMachine) (
 
 func (testSnapshots) HasHistory(fsm.Group) bool { return true }
 func (testSnapshots) Prune(fsm.Group, uint64)   {}
+func (s testSnapshots) Hurry(hurried bool)      { s.hurried = hurried }
 func (testSnapshots) Drop(fsm.Group)            {}
 
 func (s testSnapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error)) {

@@ -77,6 +77,7 @@ func TestANodeSavesAtItsPaceUntilALogGrowsLong(t *testing.T) {
 					schedule := &n.groupByName[group].replica.snapshots
 					schedule.loggedBytes += loggedBytes
 					schedule.takenAt -= time.Second - tickInterval // so that a tick stands for a second
+					schedule.begunAt -= time.Second - tickInterval
 				}
 				c.run(tickInterval, tickInterval)
 			}
@@ -99,22 +100,48 @@ func TestANodeSavesAtItsPaceUntilALogGrowsLong(t *testing.T) {
 
 func TestOnlyAnOrdinarySnapshotWaitsForThePace(t *testing.T) {
 	const awake, due = 2 * snapshotAgeMax, 100 * savedBytesPerSec
-	last := &snapshotSchedule{takenAt: awake, lastBytes: due}
+	last := &snapshotSchedule{begunAt: awake - 30*time.Second, takenAt: awake, lastBytes: due}
 	for name, test := range map[string]struct {
 		next snapshotSchedule
 		wait time.Duration
 	}{
-		"an ordinary one":        {snapshotSchedule{loggedBytes: due / 4, takenAt: awake}, 100 * time.Second},
+		"an ordinary one":        {snapshotSchedule{loggedBytes: due / 4, takenAt: awake}, 70 * time.Second},
 		"one with a long log":    {snapshotSchedule{loggedBytes: due / 2, takenAt: awake}, snapshotGap},
 		"one with old entries":   {snapshotSchedule{loggedBytes: 1}, snapshotGap},
 		"one for a follower":     {snapshotSchedule{loggedBytes: 1, takenAt: awake, wanted: true}, 0},
-		"one that is far behind": {snapshotSchedule{loggedBytes: 2 * due, takenAt: awake}, 0},
+		"one that is far behind": {snapshotSchedule{loggedBytes: 3 * due, takenAt: awake}, 0},
 	} {
 		test.next.dueBytes = due
 		if wait := max(0, test.next.waitsUntil(last, awake)-awake); wait != test.wait {
 			t.Errorf("%s waits %v, not %v", name, wait, test.wait)
 		}
 	}
+}
+
+func TestSavesAreHurriedOnlyWhileSomethingWaitsForOne(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n, _ := c.roles()
+	n.snapshotting = true // as if another group's were under way
+	n.Submit(shard, Command, []byte{1}, func([]byte, error) {})
+	expect := func(when string, hurried bool) {
+		t.Helper()
+		if c.run(2*tickInterval, tickInterval); n.hurried != hurried {
+			t.Errorf("%s, hurried is %v", when, n.hurried)
+		}
+	}
+	expect("at first", false)
+	r := n.replica()
+	r.group.starting = true
+	expect("beside an unsaved child", true)
+	r.group.starting, r.snapshots.loggedBytes = false, r.snapshots.dueBytes
+	expect("when one is merely due", false)
+	r.snapshots.loggedBytes *= 3
+	expect("when one is far behind", true)
+	r.snapshots.loggedBytes = 0
+	n.SnapshotSoon(shard)
+	expect("when one is asked for", true)
+	n.snapshotting = false
+	expect("once that is saved", false)
 }
 
 // lazyTally counts its snapshots that are neither read nor closed.
