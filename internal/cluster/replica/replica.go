@@ -69,6 +69,8 @@ type replica struct {
 	// lastSplit is the Machine's, and children are the shards split off it that still need its log.
 	lastSplit int
 	children  []*group
+	// splitAt is the entry of the last split that it has applied, or zero.
+	splitAt uint64
 
 	snapshots snapshotSchedule
 	checks    checks

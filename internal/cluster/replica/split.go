@@ -187,7 +187,7 @@ func (r *replica) branch(made *offshoot, at checkpoint) {
 	}
 	first.Snapshot = at
 	g.hearMembers(at.Members)
-	r.children = append(r.children, g)
+	r.children, r.splitAt = append(r.children, g), splitAt
 	h.env.Logger.Info("shard split", "shard", r.group.name.String(), "new", name.String())
 	switch {
 	case g.replica != nil && g.replica.awaitsParent():

@@ -2,3 +2,6 @@ package model
 
 // HistoryIsCheckedInParts has a node check each part of the history that it is sent before it stores that.
 const HistoryIsCheckedInParts = Rule(Level7)
+
+// LearnersAreListedEarly has a shard's leader send a new member the snapshot that it has, with that member among its learners.
+const LearnersAreListedEarly = Rule(Level7)

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// newRebuild is an absence of a follower that has lost its replica. Its leader has a snapshot, and entries after that.
+func newRebuild(t *testing.T) *absence {
+	t.Helper()
+	a := newAbsence(t)
+	a.log(3)
+	a.snapshot()
+	a.log(3)
+	a.away.replica().giveUp(damagedReplicas, "the test says so")
+	return a
+}
+
+func TestANewMemberIsSentTheSnapshotThatThereIs(t *testing.T) {
+	a := newRebuild(t)
+	a.end(1)
+	ours, theirs := a.leader.replica().handed.Members, a.away.replica().handed.Members
+	if !a.leader.Status().FullyReplicated || !theirs.votes(a.away.replica().state.ID) || len(theirs.all()) != len(ours.all()) {
+		t.Errorf("the members are %+v, and it takes them for %+v", ours, theirs)
+	}
+	if a.leader.replica().snapshots.wanted || a.leader.replica().state.Snapshot.Members.has(a.away.replica().state.ID) {
+		t.Error("the leader has asked for a new snapshot, or changed its own")
+	}
+}
+
+func TestANewMemberWaitsForANewSnapshotAtLevel6(t *testing.T) {
+	a := newRebuild(t)
+	for _, n := range a.nodes {
+		n.config.Level, n.queue = model.Level6, nil
+	}
+	if a.run(5*time.Second, tickInterval); a.away.counters[snapshotsInstalled] > 0 {
+		t.Error("it was sent a snapshot from before it joined")
+	}
+	a.leader.snapshotting = false
+	a.end(1)
+}
+
+func TestANodeIsNeverSentADirectoryOrRosterOlderThanItsOwn(t *testing.T) {
+	for _, name := range []fsm.Group{fsm.Directory, fsm.Roster} {
+		c := newTestCluster(t, 1)
+		n := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return !n.Leads(name) })]
+		g := n.groupByName[name]
+		had := g.replica.applied
+		g.replica.giveUp(damagedReplicas, "the test says so")
+		if c.run(3*time.Second, tickInterval); g.replica.state.Snapshot.Index < had || !n.Status().FullyReplicated {
+			t.Errorf("%v was at entry %d, and was sent %d", name, had, g.replica.state.Snapshot.Index)
+		}
+	}
+}
+
+// After a restart it would take itself for removed if it heard of a change of members between its snapshot and its joining.
+func TestALearnerGetsNoVoteUntilItHasTheEntryThatAddedIt(t *testing.T) {
+	a := newAbsence(t)
+	a.snapshot()
+	a.away.replica().giveUp(damagedReplicas, "the test says so")
+	for _, n := range a.nodes {
+		n.queue = nil
+	}
+	a.leader.env.Snapshots = lastSnapshots{testSnapshots{a.leader}, a.away}
+	for range time.Second / tickInterval {
+		a.away.nodeHeartbeats.urgent = true
+		a.run(tickInterval, tickInterval)
+	}
+	learner, members := a.away.replica(), a.leader.replica().handed.Members
+	if learner.log.last() != a.leader.replica().state.Snapshot.position || members.votes(learner.state.ID) {
+		t.Fatalf("its log ends at %d, and the members are %+v", learner.log.last().Index, members)
+	}
+	learner.markedAt = 0
+	if a.end(1); !a.leader.Status().FullyReplicated {
+		t.Error("it has not got its vote")
+	}
+}
+
+// lastSnapshots are sent to a node that takes no entries afterwards.
+type lastSnapshots struct {
+	testSnapshots
+	to *testNode
+}
+
+func (s lastSnapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error)) {
+	s.to.replica().swamped, s.to.replica().markedAt = true, Never
+	s.testSnapshots.Send(to, group, index, note, done)
+}
