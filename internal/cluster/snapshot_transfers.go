@@ -15,10 +15,6 @@ import (
 
 func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error)) {
 	s.tasks.Go(func() {
-		if s.sends.Acquire(s.ctx, 1) != nil {
-			return
-		}
-		defer s.sends.Release(1)
 		err := s.sendStored(to, transfer.Request{Group: group, Index: index, Note: note})
 		if errors.Is(err, disk.ErrDamaged) && index < s.groups[group].pruned.Load() {
 			err = errors.New("a newer snapshot has replaced it")

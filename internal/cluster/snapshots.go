@@ -16,11 +16,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
-// Further saves and sends wait their turn. Each takes a core while it runs.
-const (
-	savesMax = 2
-	sendsMax = 3
-)
+// Further saves wait their turn. Each takes a core while it runs.
+const savesMax = 2
 
 // spreadBytesPerSec of a snapshot take about a quarter of a core. That is well above the pace at which the Host saves.
 const spreadBytesPerSec = 64 << 20
@@ -28,11 +25,11 @@ const spreadBytesPerSec = 64 << 20
 // snapshots implements replica.Snapshots.
 type snapshots struct {
 	*engine
-	saves, sends *semaphore.Weighted
+	saves *semaphore.Weighted
 }
 
 func newSnapshots(e *engine) *snapshots {
-	return &snapshots{engine: e, saves: semaphore.NewWeighted(savesMax), sends: semaphore.NewWeighted(sendsMax)}
+	return &snapshots{engine: e, saves: semaphore.NewWeighted(savesMax)}
 }
 
 func (s *snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int)) {

@@ -60,7 +60,7 @@
 //   - Entries waiting for a node's disk: 128 MiB; its leaders say try again.
 //   - Committed entries waiting for a follower's machine: 96 MiB; it takes no more, and catches up
 //     later.
-//   - Snapshots that a node takes, and sends: 1 and 2 at a time; the rest wait.
+//   - Snapshots that a node takes, and sends: 1, and 2 of each kind of group, at a time; the rest wait.
 //   - Nodes: 64; refused.
 //
 // # Leaders

@@ -78,9 +78,11 @@ type Host struct {
 	counters       counters
 	tail           tail
 
+	// sending counts the snapshots of each kind that are being streamed.
+	sending [fsm.KindMember + 1]int
+
 	snapshotting        bool
 	releaseAt           time.Duration // when the entries in memory are next counted
-	sending             int           // snapshots being streamed
 	markAt              time.Duration // when the next command of its own may go to the roster
 	space               DiskSpace
 	memory              Memory

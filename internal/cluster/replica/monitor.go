@@ -95,7 +95,7 @@ func (h *Host) tickHealth() {
 	}
 	restoring := slices.ContainsFunc(h.groups, func(g *group) bool { return g.replica != nil && g.replica.restoring() })
 	catchingUp := !h.readiness.caughtUp && h.awake < catchUpMax
-	if restoring || catchingUp || h.sending > 0 {
+	if restoring || catchingUp || slices.Max(h.sending[:]) > 0 {
 		h.health.NoteBulkWork()
 	}
 	judged, urgent := h.health.Tick()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -90,4 +91,33 @@ type lastSnapshots struct {
 func (s lastSnapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error)) {
 	s.to.replica().swamped, s.to.replica().markedAt = true, Never
 	s.testSnapshots.Send(to, group, index, note, done)
+}
+
+func TestNoKindOfGroupWaitsForAnothersSnapshots(t *testing.T) {
+	c := newTestCluster(t, 4*sendingMax)
+	rebuilt, sent := c.nodes[2], map[fsm.Kind]int{}
+	for _, n := range c.nodes {
+		n.env.Snapshots = endlessSnapshots{testSnapshots{n}, sent}
+	}
+	for _, kinds := range [][]fsm.Kind{{fsm.KindTorrent}, {fsm.KindMember, fsm.KindDirectory}} {
+		for _, g := range rebuilt.groups {
+			if slices.Contains(kinds, g.name.Kind()) {
+				g.replica.giveUp(damagedReplicas, "the test says so")
+			}
+		}
+		c.run(5*time.Second, tickInterval)
+	}
+	if want := (map[fsm.Kind]int{fsm.KindTorrent: 2 * sendingMax, fsm.KindMember: 1, fsm.KindDirectory: 1}); !maps.Equal(sent, want) {
+		t.Errorf("two leaders have begun to send %v", sent)
+	}
+}
+
+// endlessSnapshots counts the transfers, none of which ends.
+type endlessSnapshots struct {
+	testSnapshots
+	sent map[fsm.Kind]int
+}
+
+func (s endlessSnapshots) Send(_ roster.NodeID, group fsm.Group, _ uint64, _ []byte, _ func(error)) {
+	s.sent[group.Kind()]++
 }
