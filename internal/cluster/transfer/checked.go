@@ -13,6 +13,7 @@ import (
 
 // A receiver stores history page by page, long before the checksum at the end of the packed stream. So
 // what is packed goes in records that each end with a CRC-32C, and none is passed on before that is checked.
+// Such a stream is packed with S2, since zstd took most of a busy sender's time.
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -24,18 +25,22 @@ func (r *Request) At(level model.Level) Request {
 	return sent
 }
 
-func (r *Request) writerTo(packer io.Writer) io.Writer {
-	if r.checked {
-		return &checkedWriter{to: packer}
+// pack writes history, and then a snapshot of so many bytes.
+func (r *Request) pack(w io.Writer, snapshotBytes int, write func(io.Writer) error) error {
+	switch {
+	case r.checked:
+		return disk.PackQuickly(w, func(w io.Writer) error { return write(&checkedWriter{to: w}) })
+	case snapshotBytes >= largeSnapshotBytes:
+		return disk.PackLightly(w, write)
 	}
-	return packer
+	return disk.Pack(w, write)
 }
 
-func (r *Request) readerOf(unpacked io.Reader) io.Reader {
+func (r *Request) unpack(packed io.Reader, read func(io.Reader) error) error {
 	if r.checked {
-		return &checkedReader{from: unpacked}
+		return disk.UnpackQuickly(packed, func(r io.Reader) error { return read(&checkedReader{from: r}) })
 	}
-	return unpacked
+	return disk.Unpack(packed, read)
 }
 
 type checkedWriter struct {

@@ -17,14 +17,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func newHistory(t *testing.T) *archive.Group {
+func newHistory(t testing.TB) *archive.Group {
 	t.Helper()
 	store, err := archive.Open(vfs.NewMem(), "archive", slog.New(slog.DiscardHandler), archive.Stepped)
 	must(t, err)

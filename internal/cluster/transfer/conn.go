@@ -55,7 +55,7 @@ type Request struct {
 	Group   fsm.Group
 	Index   uint64
 	Note    []byte
-	// checked says that what is packed has a checksum for each part; feature level 7.
+	// checked says that what is packed is S2, and has a checksum for each part; feature level 7.
 	checked bool
 }
 

@@ -42,12 +42,7 @@ func (c *Conn) SendSnapshot(history *archive.Group, snapshot io.Reader, length i
 	if err := ReadValue(c, &theirs); err != nil {
 		return err
 	}
-	pack := disk.Pack
-	if length >= largeSnapshotBytes {
-		pack = disk.PackLightly
-	}
-	if err := c.end(pack(c, func(w io.Writer) error {
-		w = c.request.writerTo(w)
+	if err := c.end(c.request.pack(c, length, func(w io.Writer) error {
 		if err := history.Export(w, archive.Since(uint64(theirs))); err != nil {
 			return err
 		}
@@ -120,7 +115,7 @@ func WriteHistory(w io.Writer, request *Request, history *archive.Group) error {
 			return err
 		}
 	}
-	return disk.Pack(w, func(w io.Writer) error { return history.Export(request.writerTo(w), span) })
+	return request.pack(w, 0, func(w io.Writer) error { return history.Export(w, span) })
 }
 
 // HistoryBetween is the request of a reader that also takes the log from there on, so that later deletions cost it nothing.
@@ -138,9 +133,9 @@ func (c *Conn) FillHistory(store *datadir.Store, group fsm.Group) error {
 	return c.unpackInLane(func(r io.Reader) error { return store.FillHistory(group, r) })
 }
 
-// unpackInLane is disk.Unpack as background work.
+// unpackInLane is unpack as background work.
 func (c *Conn) unpackInLane(read func(io.Reader) error) error {
 	turn := yield.Stream(yield.Compressing)
 	defer turn.End()
-	return disk.Unpack(turn.Between(c), func(r io.Reader) error { return read(c.request.readerOf(r)) })
+	return c.request.unpack(turn.Between(c), read)
 }
