@@ -6,6 +6,7 @@
 #   benchmarks/run.sh cluster [BENCH FLAGS]    three nodes
 #   benchmarks/run.sh degraded [BENCH FLAGS]   three nodes, one of them dead
 #   benchmarks/run.sh tls [BENCH FLAGS]        three nodes that serve announces over TLS
+#   benchmarks/run.sh tls-degraded [BENCH FLAGS]   the same with the third node dead, and full handshakes
 #   benchmarks/run.sh tls-flood RATE FLOOD     the same at RATE a node, while the first is twice offered FLOOD
 #   benchmarks/run.sh front-ends COUNT [BENCH FLAGS]   three nodes behind front-end nodes of FRONT_CORES each, with full handshakes
 #   benchmarks/run.sh upkeep [BENCH FLAGS]     three nodes; then times replay, backup and a restart
@@ -222,6 +223,12 @@ tls)
 	bench --cluster "$work/cluster/cluster.json" --announce "$(IFS=,; echo "${announce[*]}")" "$@"
 	report_elections
 	;;
+tls-degraded)
+	start_tls_cluster
+	kill -KILL "${pids[2]}"
+	# Clients reach only the live nodes, as they would through a load balancer.
+	bench --cluster "$work/cluster/cluster.json" --announce "${announce[0]},${announce[1]}" --no-resume --no-resend "$@"
+	;;
 tls-flood)
 	start_tls_cluster
 	each=(--cluster "$work/cluster/cluster.json" --parts 2 --start-at $(($(date +%s) + ${LOAD_SEC:-60})) --no-resume --no-hybrid --no-resend "${@:3}")
@@ -264,7 +271,7 @@ fasthttp | nethttp | port)
 	bench_baseline "$@"
 	;;
 *)
-	sed -n '2,20s/^# \?//p' "$0" >&2
+	sed -n '2,21s/^# \?//p' "$0" >&2
 	exit 2
 	;;
 esac
