@@ -6,8 +6,11 @@ import "encoding/binary"
 // moves into the slot that another has left. So each has an owner, who is told. Its zero value is empty.
 type Dense struct {
 	classes []denseClass
-	spare   []byte // an empty page, so that a string which moves to and fro makes no garbage
+	spares  [][]byte // empty pages, so that strings which move to and fro make no garbage
 }
+
+// sparesMax is chosen. Pages that one class gives up wait a while for another, since all of them waver at once.
+const sparesMax = 16
 
 type denseClass struct {
 	pages [][]byte
@@ -103,10 +106,7 @@ func (d *Dense) take(class uint32, moved func(owner uint32, to Slot)) Slot {
 	case c.slots == 0:
 		c.pages = append(c.pages, make([]byte, shape.slotBytes))
 	case c.slots%shape.perPage.by == 0:
-		if d.spare == nil {
-			d.spare = make([]byte, densePageBytes)
-		}
-		c.pages, d.spare = append(c.pages, d.spare), nil
+		c.pages = append(c.pages, d.takePage())
 	case len(c.pages) == 1 && used+int(shape.slotBytes) > len(c.pages[0]): // the first page grows, so that a small set stays small
 		grown := make([]byte, min(2*used, densePageBytes))
 		copy(grown, c.pages[0])
@@ -118,6 +118,15 @@ func (d *Dense) take(class uint32, moved func(owner uint32, to Slot)) Slot {
 	}
 	c.slots++
 	return Slot((c.slots-1)<<denseClassBits | class)
+}
+
+func (d *Dense) takePage() (page []byte) {
+	n := len(d.spares) - 1
+	if n < 0 {
+		return make([]byte, densePageBytes)
+	}
+	page, d.spares[n], d.spares = d.spares[n], nil, d.spares[:n]
+	return page
 }
 
 // Remove drops the string in s, which may be zero. It calls moved for each other string that changes its place in memory.
@@ -132,8 +141,8 @@ func (d *Dense) Remove(s Slot, moved func(owner uint32, to Slot)) {
 		moved(binary.LittleEndian.Uint32(d.bytesOf(s)), s)
 	}
 	if n := len(c.pages) - 1; c.slots%denseShapes[s.class()].perPage.by == 0 {
-		if len(c.pages[n]) == densePageBytes {
-			d.spare = c.pages[n]
+		if len(c.pages[n]) == densePageBytes && len(d.spares) < sparesMax {
+			d.spares = append(d.spares, c.pages[n])
 		}
 		c.pages[n], c.pages = nil, c.pages[:n]
 	}

@@ -34,3 +34,19 @@ func TestDenseStringsKeepTheirBytesAndTellTheirOwners(t *testing.T) {
 		copy(held[i], want[i])
 	}
 }
+
+func TestStringsThatWaverInLengthMakeLittleGarbage(t *testing.T) {
+	const owners, steps = 20_000, 200_000
+	var d arena.Dense
+	slots, random := make([]arena.Slot, owners), rand.New(rand.NewPCG(5, 1))
+	moved := func(owner uint32, to arena.Slot) { slots[owner] = to }
+	// AllocsPerRun first calls it once more, which fills the set.
+	pages := testing.AllocsPerRun(1, func() {
+		for step := range steps {
+			moved(uint32(step%owners), d.Resize(slots[step%owners], uint32(step%owners), 300+random.IntN(700), moved))
+		}
+	})
+	if pages > 20 {
+		t.Errorf("%d changes of length took %v new pages", steps, pages)
+	}
+}
