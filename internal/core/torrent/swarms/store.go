@@ -61,12 +61,18 @@ func (s *Store) Announced(a *model.Announce) *Swarm {
 	if !found {
 		return nil
 	}
-	sw := s.open(id)
-	sw.mayRecycle = sw.store != nil
+	sw := s.openAlone(id)
 	if needsBuffer := a.Terms.Padding != 0 || a.Admission >= model.AdmitKnownPeers || a.Event == model.EventStopped; needsBuffer || !s.table.row(id).is(rowOnlyClaims) {
 		sw.takeBuffer()
 	}
 	sw.Preserve()
+	return sw
+}
+
+// openAlone is open for a caller that shows the buffer to no draft.
+func (s *Store) openAlone(id rowID) *Swarm {
+	sw := s.open(id)
+	sw.mayRecycle = sw.store != nil
 	return sw
 }
 

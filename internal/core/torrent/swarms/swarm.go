@@ -99,7 +99,7 @@ type Swarm struct {
 	misfits bool
 	// bufferIsAside says that it has a buffer, although Buffer is nil until takeBuffer.
 	bufferIsAside bool
-	// mayRecycle says that it is packed, and was opened for an announce. recycles says that nothing else has seen its Buffer.
+	// mayRecycle says that it is packed, and was opened for an announce or a sweep. recycles says that nothing else has seen its Buffer.
 	mayRecycle, recycles bool
 	// borrows says that its accounts are still in a snapshot; see packer.accounts.
 	borrows     bool

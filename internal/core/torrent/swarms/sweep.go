@@ -35,7 +35,8 @@ func (s *Store) Sweep(rules *Sweeper) {
 			s.sweepQueue, records = append(s.sweepQueue, id), records-int(r.records)-1
 			continue
 		}
-		sw := s.swarmAt(id)
+		sw := s.openAlone(id)
+		sw.takeBuffer()
 		records -= len(sw.peers) + 1
 		if sw.Preserve(); rules.Expire(sw, quiet) {
 			s.packer.touched = s.packer.touched[:0]
