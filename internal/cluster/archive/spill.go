@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/yield"
@@ -67,8 +68,9 @@ func (g *Group) spill(turn *yield.Turn) error {
 		defer turn.End()
 		pause = turn.Pause
 	}
-	batch := g.store.db.NewBatchWithSize(bytes)
-	var err error
+	// NewBatchWithSize would round up to a power of two, which nearly doubles a full buffer's.
+	batch := g.store.db.NewBatch()
+	err := batch.SetRepr(make([]byte, batchrepr.HeaderLen, batchrepr.HeaderLen+bytes))
 	var key []byte
 	places := inOrder(writes, heads, pause)
 	for i, place := range places {
