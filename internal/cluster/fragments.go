@@ -31,11 +31,18 @@ func (n *Node) SplitLargeCommands(splits func(fsm.Group) bool) {
 
 // Propose implements fsm.Caller.
 func (n *Node) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	return n.propose(group, replica.Command, command, func() {})
+}
+
+// propose calls awaitTurn before the command, or before each of its fragments. A fragment is worth a sync of its own, whatever the kind.
+func (n *Node) propose(group fsm.Group, kind replica.Kind, command []byte, awaitTurn func()) ([]byte, error) {
 	s := n.splitter.Load()
 	if len(command) <= fsm.FragmentBytesMax || s == nil || !s.splits(group) {
-		return n.engine.Load().call(group, replica.Command, command)
+		awaitTurn()
+		return n.engine.Load().call(group, kind, command)
 	}
 	return fsm.ProposeInFragments(func(fragment []byte) ([]byte, error) {
+		awaitTurn()
 		s.inFlight[group] <- struct{}{}
 		defer func() { <-s.inFlight[group] }()
 		return n.engine.Load().call(group, replica.Command, fragment)

@@ -53,7 +53,7 @@ func TestOnlyQuickDeliveriesWaitForATick(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()
 			courier, queued := &slowCourier{trip: c.trip}, make(signal, 1)
-			d := dispatcher{courier, testDestinations, func() time.Duration { return time.Second }, runStep, nil, new(atomic.Bool)}
+			d := dispatcher{courier, testDestinations, func() time.Duration { return time.Second }, runStep, nil}
 			var running sync.WaitGroup
 			running.Go(func() { d.run(ctx, queued) })
 			for queued.raiseIf(true); sleep.For(ctx, c.tick); {
@@ -99,7 +99,7 @@ func TestDeliveriesGoOnAfterAPanic(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
 		defer stop()
 		courier, queued := new(panickingCourier), make(signal, 1)
-		d := dispatcher{courier, testDestinations, func() time.Duration { return time.Second }, runStep, nil, new(atomic.Bool)}
+		d := dispatcher{courier, testDestinations, func() time.Duration { return time.Second }, runStep, nil}
 		var running sync.WaitGroup
 		running.Go(func() { d.run(ctx, queued) })
 		for sleep.For(ctx, time.Second) {

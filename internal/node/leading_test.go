@@ -41,7 +41,7 @@ func TestACourierThatIsNeverIdleStopsWithItsLeadership(t *testing.T) {
 		var leads atomic.Bool
 		shard, queued := fsm.NewGroup(fsm.KindTorrent, 0), make(signal, 1)
 		courier := &pipeline.Courier{Caller: asLeader{&shards, shard, func(fsm.Group) bool { return leads.Load() }}, Shard: shard}
-		d := dispatcher{courier: courier, destinations: 1, period: func() time.Duration { return time.Second }, step: runStep, hurried: new(atomic.Bool)}
+		d := dispatcher{courier: courier, destinations: 1, period: func() time.Duration { return time.Second }, step: runStep}
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() { d.run(ctx, queued) })

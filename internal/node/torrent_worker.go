@@ -50,7 +50,7 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 	running.Go(func() {
 		outages := &pipeline.Outages{NowMs: func() int64 { return time.Now().UnixMilli() }}
 		for due.await(ctx) {
-			n.try(shard, "finalize", func() error { return n.finalize(ctx, shard, outages) })
+			n.try(shard, "finalize", func() error { return n.finalize(shard, outages) })
 			queued.raiseIf(true)
 		}
 	})
@@ -75,6 +75,13 @@ func (s signal) raiseIf(condition bool) {
 		case s <- struct{}{}:
 		default:
 		}
+	}
+}
+
+func (s signal) lower() {
+	select {
+	case <-s:
+	default:
 	}
 }
 

@@ -31,7 +31,7 @@ type Finalizer struct {
 	Outages *Outages
 	// OnScored, if set, sees each window before its findings are proposed. It must keep neither its inputs nor its findings.
 	OnScored func(*evidence.Inputs, *evidence.Result)
-	// OnPage, if set, is called after each page of windows. A host may rest there.
+	// OnPage, if set, is called after each page of windows.
 	OnPage func()
 	// Without Together, each page waits a round trip for every member shard.
 	Together fsm.Together

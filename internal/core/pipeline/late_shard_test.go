@@ -146,9 +146,9 @@ func TestOneShardDelaysTheOthersVerdictsOnlyForAWhile(t *testing.T) {
 		down            fsm.Group
 		waitMs          int64
 	}{
-		{fifth, 82, late, silentShardWaitMs}, {fifth, 82, 0, slowShardWaitMs},
-		{short, 100, late, silentShardWaitMs}, {short, 100, 0, slowShardWaitMs},
-		{long, 100, late, tradeWindowMs - slowShardWaitMs}, {long, 100, 0, tradeWindowMs - slowShardWaitMs},
+		{fifth, 82, late, silentShardWaitMs}, {fifth, 82, 0, SlowShardWaitMs},
+		{short, 100, late, silentShardWaitMs}, {short, 100, 0, SlowShardWaitMs},
+		{long, 100, late, tradeWindowMs - SlowShardWaitMs}, {long, 100, 0, tradeWindowMs - SlowShardWaitMs},
 		{long, 82, late, long.HorizonMs()}, {long, 82, 0, long.HorizonMs()},
 	} {
 		s := withDueWindowsUnder(t, c.policy, c.reportedPercent)

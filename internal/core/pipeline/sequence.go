@@ -17,8 +17,8 @@ import (
 const (
 	// silentShardWaitMs is derived: a longer silence is an outage, which puts that shard's windows off anyway.
 	silentShardWaitMs = torrent.OutageGapMs
-	// slowShardWaitMs is chosen to outlast the 25 s over which a shard spreads its windows when the cores are full.
-	slowShardWaitMs = 30_000
+	// SlowShardWaitMs is chosen. A host that spreads a shard's windows out must end within it.
+	SlowShardWaitMs = 30_000
 )
 
 // Sequencer has a member shard judge its findings once every torrent shard has delivered those of the same windows.
@@ -77,7 +77,7 @@ func (q *Sequencer) ready(turn *ledger.Turn, nowMs int64) (*ledger.Turn, error) 
 	switch owed, err := q.isOwed(turn); {
 	case !owed && err == nil:
 		return turn, nil
-	case patience.Partial == nil || waitedMs < patience.WindowMs-slowShardWaitMs:
+	case patience.Partial == nil || waitedMs < patience.WindowMs-SlowShardWaitMs:
 		return nil, err
 	}
 	return q.afterLeastWait(patience.Partial, nowMs)
@@ -86,7 +86,7 @@ func (q *Sequencer) ready(turn *ledger.Turn, nowMs int64) (*ledger.Turn, error) 
 // afterLeastWait returns nil while the turn has to wait.
 func (q *Sequencer) afterLeastWait(turn *ledger.Turn, nowMs int64) (*ledger.Turn, error) {
 	waitedMs := nowMs - turn.SinceMs
-	if turn.Full || waitedMs >= slowShardWaitMs {
+	if turn.Full || waitedMs >= SlowShardWaitMs {
 		return turn, nil
 	}
 	if owed, err := q.isOwed(turn); owed || err != nil && waitedMs < silentShardWaitMs {
