@@ -47,10 +47,6 @@ type Finalizer struct {
 	Pause func()
 }
 
-// longPageBytes is the size of inputs from which a page is long. It takes
-// a swarm of about 10,000 active peers.
-const longPageBytes = 2 << 20
-
 // Run finalizes windows until none is due. It reports a window that cannot be
 // scored, or that waits for history, last, so that it does not hold up the others.
 func (f *Finalizer) Run() error {
@@ -99,7 +95,7 @@ func (f *Finalizer) finishSealed(work *workspace, failed *unscored) (int, error)
 	}
 	var chunks torrent.Chunks
 	if scoring := func() { chunks, err = f.score(sealed, work, failed) }; f.Scoring != nil {
-		f.Scoring(len(sealed) >= longPageBytes, scoring)
+		f.Scoring(len(sealed) >= window.LongBytes, scoring)
 	} else {
 		scoring()
 	}
@@ -112,26 +108,33 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader, away *unre
 	if len(due) == 0 {
 		return nil
 	}
-	if packs(due, earlier) {
-		return f.sealPacked(due, priors)
-	}
-	var request torrent.SealRequest
 	var members []model.MemberID
-	var unauditable []model.InfoHash
-	for _, w := range due {
-		if f.Unauditable != nil && f.Unauditable(w.InfoHash) {
-			unauditable = append(unauditable, w.InfoHash)
-		}
-		request.Windows = append(request.Windows, w.ID)
-		members = append(members, w.Members...)
+	for i := range due {
+		members = append(members, due[i].Members...)
 	}
 	for _, sum := range earlier {
 		for _, d := range sum.Named {
 			members = append(members, d.Member)
 		}
 	}
-	switch request.Priors, err = priors.read(members, model.Mix(uint64(due[0].StartMs))); {
-	case err != nil:
+	var request torrent.SealRequest
+	if request.Priors, err = priors.read(members, model.Mix(uint64(due[0].StartMs))); err != nil {
+		return err
+	}
+	if due[0].Packs && len(earlier) == 0 {
+		if seals, bytes := f.pack(due, request.Priors); bytes <= priorsBytesMax {
+			_, err = torrent.SealPacked.Call(f.Caller, f.Shard, &seals)
+			return err
+		}
+	}
+	var unauditable []model.InfoHash
+	for _, w := range due {
+		if f.isUnauditable(w.InfoHash) {
+			unauditable = append(unauditable, w.InfoHash)
+		}
+		request.Windows = append(request.Windows, w.ID)
+	}
+	switch {
 	case len(unauditable) > 0:
 		rest := torrent.SealWithEarlierRequest{Earlier: earlier, SealRequest: request}
 		_, err = torrent.SealUnauditable.Call(f.Caller, f.Shard, &torrent.SealUnauditableRequest{Unauditable: unauditable, SealWithEarlierRequest: rest})
@@ -143,35 +146,24 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader, away *unre
 	return err
 }
 
-// packedMembersMax keeps a seal with packed priors far within the largest command. Those of a larger one may have to be left out.
-const packedMembersMax = 1 << 16
-
-func packs(due torrent.DueWindows, earlier torrent.EarlierDownloads) bool {
-	members := 0
-	for i := range due {
-		members += len(due[i].Members)
-	}
-	return due[0].Packs && len(earlier) == 0 && members <= packedMembersMax
+func (f *Finalizer) isUnauditable(hash model.InfoHash) bool {
+	return f.Unauditable != nil && f.Unauditable(hash)
 }
 
-func (f *Finalizer) sealPacked(due torrent.DueWindows, reader *priorReader) error {
-	var members []model.MemberID
-	for i := range due {
-		members = append(members, due[i].Members...)
-	}
-	priors, err := reader.read(members, 0)
-	if err != nil {
-		return err
-	}
-	seals, packer := make(torrent.PackedSeals, len(due)), codec.Encoder(make([]byte, 0, packedPriorBytes*len(members)))
+// pack gives each window its own members' priors, and returns how many bytes those take. Replicas only copy them,
+// where they would have to decode a plain list, and the scorer's state to choose from it.
+func (f *Finalizer) pack(due torrent.DueWindows, priors []evidence.Prior) (_ torrent.PackedSeals, bytes int) {
+	seals, packer := make(torrent.PackedSeals, len(due)), codec.Encoder(make([]byte, 0, packedPriorBytes*len(priors)))
 	var own []evidence.Prior
 	for i, w := range due {
-		unauditable := f.Unauditable != nil && f.Unauditable(w.InfoHash)
-		own = window.PriorsOf(own[:0], w.Members, priors)
-		seals[i] = torrent.PackedSeal{ID: w.ID, Unauditable: unauditable, Priors: evidence.PackPriors(&packer, own)}
+		if len(due) == 1 {
+			own = priors // a storm's are tens of megabytes to copy
+		} else {
+			own = window.PriorsOf(own[:0], w.Members, priors)
+		}
+		seals[i] = torrent.PackedSeal{ID: w.ID, Unauditable: f.isUnauditable(w.InfoHash), Priors: evidence.PackPriors(&packer, own)}
 	}
-	_, err = torrent.SealPacked.Call(f.Caller, f.Shard, &seals)
-	return err
+	return seals, len(packer.Buffer())
 }
 
 // packedPriorBytes is about what one takes.

@@ -90,11 +90,10 @@ func (r *priorReader) readShard(shard fsm.Group, members ledger.MemberIDs) (prio
 		if err != nil {
 			return priors, err
 		}
-		if priors == nil {
-			priors = found
-		} else {
-			priors = append(priors, found...)
+		if len(page) == len(members) {
+			return found, nil
 		}
+		priors = append(slices.Grow(priors, len(members)-len(priors)), found...)
 	}
 	return priors, nil
 }

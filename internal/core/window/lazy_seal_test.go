@@ -26,11 +26,11 @@ func TestASnapshotsCaptureDoesNotEncodeALargeSealedWindow(t *testing.T) {
 	for piece := range snapshot {
 		got, longest = append(got, piece...), max(longest, len(piece))
 	}
-	if want := codec.Encode(b); !bytes.Equal(got, want) || longest >= len(b.sealed.Inputs()) {
+	if want := codec.Encode(b); !bytes.Equal(got, want) || longest >= len(b.sealed.Inputs(nil)) {
 		t.Errorf("%d bytes in pieces of up to %d, and %d at once", len(got), longest, len(want))
 	}
 	var restored Buffer
-	if err := codec.Decode(got, &restored); err != nil || !slices.Equal(restored.sealed.Inputs(), b.sealed.Inputs()) {
+	if err := codec.Decode(got, &restored); err != nil || !slices.Equal(restored.sealed.Inputs(nil), b.sealed.Inputs(nil)) {
 		t.Errorf("the restored inputs differ (%v)", err)
 	}
 }

@@ -24,7 +24,7 @@ func (q *windowQueue) Pending(policy *model.Policy) (startsMs []int64, claimants
 	}
 	if q.sealed != nil {
 		var inputs evidence.Inputs
-		if err := codec.Decode(q.sealed.Inputs(), &inputs); err != nil {
+		if err := codec.Decode(q.sealed.Inputs(nil), &inputs); err != nil {
 			return nil, nil, err
 		}
 		for i := range inputs.Claims {

@@ -156,7 +156,7 @@ func (q *windowQueue) Accept(chunk *Chunk, history *History) bool {
 	}
 	q.scorerState = append(q.scorerState, chunk.ScorerState...)
 	if chunk.Last {
-		history.put(chunk.ID, chunk.Digest, q.sealed.inputs(func() { fsm.Pause(history.archive) }))
+		history.put(chunk.ID, chunk.Digest, q.sealed.inputs(history.archive, func() { fsm.Pause(history.archive) }))
 		q.sealed, q.revisitAtMs = nil, min(chunk.RevisitAtMs, q.lastEndMs+revisitMaxMs)
 	}
 	return true

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 )
@@ -186,8 +187,12 @@ type Sealed struct {
 	chunks int // accepted so far
 }
 
-// Inputs returns the encoded inputs, on any goroutine.
-func (s *Sealed) Inputs() []byte { return s.inputs(nil) }
+// LongBytes is the size of inputs from which listing, encoding or scoring them is work for fsm.RunLong.
+// It takes a swarm of about 10,000 active peers.
+const LongBytes = 2 << 20
+
+// Inputs returns the encoded inputs, on any goroutine. The archive may be nil.
+func (s *Sealed) Inputs(archive fsm.Archive) []byte { return s.inputs(archive, nil) }
 
 // laterInputs is encoded by whoever first needs it.
 type laterInputs struct {
@@ -196,12 +201,19 @@ type laterInputs struct {
 	encoded []byte
 }
 
-func (s *Sealed) inputs(pause func()) []byte {
+func (s *Sealed) inputs(archive fsm.Archive, pause func()) []byte {
 	l := s.later
 	if l == nil {
 		return s.encoded
 	}
-	l.once.Do(func() { l.encoded, l.draft = l.draft.encode(pause), nil })
+	l.once.Do(func() {
+		if s.Bytes >= LongBytes {
+			fsm.RunLong(archive, func() { l.encoded = l.draft.encode(nil) })
+		} else {
+			l.encoded = l.draft.encode(pause)
+		}
+		l.draft = nil
+	})
 	if l.encoded == nil {
 		panic("window: an earlier encoding of these inputs has panicked")
 	}
@@ -216,7 +228,7 @@ func (s *Sealed) Code(c *codec.Coder) {
 		codec.Bytes(c, &s.encoded)
 		s.Bytes = len(s.encoded)
 	case s.later != nil: // A storm's take most of a second to encode.
-		codec.LazyBytes(c, s.Inputs)
+		codec.LazyBytes(c, func() []byte { return s.Inputs(nil) })
 	default:
 		codec.ImmutableBytes(c, &s.encoded)
 	}

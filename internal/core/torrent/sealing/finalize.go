@@ -63,10 +63,17 @@ func (s *Sealer) DueExcept(r *DueRequest) func() DueWindows {
 		size += draft.Bytes()
 		return len(windows) < windowsMax && size < bytesMax
 	})
-	return func() DueWindows {
+	list := func() {
 		var scorer score.Scorer
 		for i, draft := range drafts {
 			windows[i].Members, windows[i].EarlierFromMs = draft.Members(&scorer), score.EarlierFromMs(&draft.Inputs)
+		}
+	}
+	return func() DueWindows {
+		if size >= window.LongBytes {
+			fsm.RunLong(s.archive, list)
+		} else {
+			list()
 		}
 		return windows
 	}
@@ -220,18 +227,18 @@ func (e *encodedInputs) Code(c *codec.Coder) {
 
 // SealedEncoded implements the operation Sealed.
 func (s *Sealer) SealedEncoded(request *SealedRequest) func() encodedInputs {
-	var encoders []func() []byte
+	var windows []*window.Sealed
 	size := 0
 	s.swarms.VisitSealed(func(sw *swarms.Swarm) bool {
 		if slices.Contains(request.Skip, sw.Hash) {
 			return true
 		}
-		encoders, size = append(encoders, sw.Buffer.Sealed().Inputs), size+sw.Buffer.Sealed().Bytes
-		return len(encoders) < pageWindowsMax && size < sealedBytesMax
+		windows, size = append(windows, sw.Buffer.Sealed()), size+sw.Buffer.Sealed().Bytes
+		return len(windows) < pageWindowsMax && size < sealedBytesMax
 	})
 	return func() (page encodedInputs) {
-		for _, encode := range encoders {
-			page = append(page, encode())
+		for _, sealed := range windows {
+			page = append(page, sealed.Inputs(s.archive))
 		}
 		return page
 	}
