@@ -122,6 +122,11 @@ func (b *Buffer) LagMs(clock *Clock, policy *model.Policy) int64 {
 	return max(0, min(clock.Ago(waitMs)-window.ToMs, clock.NowMs-b.waitedAtMs))
 }
 
+// LagsOverThroughMs returns the latest PendingAtMs of a buffer whose LagMs can be over lagMs.
+func LagsOverThroughMs(lagMs int64, clock *Clock, policy *model.Policy) int64 {
+	return (clock.Ago(policy.DueAfterMs()) - lagMs - 1) / policy.WindowMs * policy.WindowMs
+}
+
 // heldUpMs returns how long past due a window waits for a deadline: its own, or that of
 // the latest one before it that lacks reports. The buffer does not remember which windows
 // it skipped, so those count too.

@@ -27,3 +27,18 @@ func TestWaitingBehindAnEarlierWindowIsNoLag(t *testing.T) {
 		b.sealed = nil
 	}
 }
+
+func TestAWindowsTimeBoundsItsLagExactly(t *testing.T) {
+	policy := model.DefaultPolicy(10_000, 30_000)
+	for nowMs := int64(150_000); nowMs <= 160_000; nowMs += 1000 {
+		for _, atMs := range []int64{50_001, 55_000, 60_000} {
+			var b Buffer
+			b.AddClaim(&evidence.Claim{Period: model.Period{FromMs: atMs - 1, ToMs: atMs}}, 0, &policy)
+			clock := &Clock{NowMs: nowMs}
+			lagMs := b.LagMs(clock, &policy)
+			if less, same := LagsOverThroughMs(lagMs-1, clock, &policy), LagsOverThroughMs(lagMs, clock, &policy); atMs > less || atMs <= same {
+				t.Errorf("at %d a claim of %d lags %d ms, between the bounds %d and %d", nowMs, atMs, lagMs, same, less)
+			}
+		}
+	}
+}

@@ -61,10 +61,13 @@ func (d *schedule) Pop() any {
 
 // visit calls f, in no order and until it returns false, for the swarms that are
 // pending at or before atMs. It changes nothing, so that queries can use it.
-func (d *schedule) visit(atMs int64, f func(*scheduled) bool) {
+func (d *schedule) visit(atMs int64, f func(*scheduled) bool) { d.visitThrough(&atMs, f) }
+
+// visitThrough is visit for a time that f may lower.
+func (d *schedule) visitThrough(atMs *int64, f func(*scheduled) bool) {
 	var walk func(slot int) bool
 	walk = func(slot int) bool {
-		if slot >= len(d.entries) || d.entries[slot].pendingAtMs > atMs {
+		if slot >= len(d.entries) || d.entries[slot].pendingAtMs > *atMs {
 			return true
 		}
 		return f(&d.entries[slot]) && walk(2*slot+1) && walk(2*slot+2)
@@ -107,8 +110,10 @@ func (s *Store) NoteClaim(sw *Swarm, toMs int64) {
 // FinalizationLagMs returns how long the oldest window that could be final has waited.
 func (s *Store) FinalizationLagMs() (lagMs int64) {
 	oldestPackedMs := int64(math.MaxInt64) // no later packed swarm lags more
+	// A period's windows all fall due at once, so the first usually spares the walk over the others.
+	throughMs := window.LagsOverThroughMs(0, &s.Clock, &s.Policy)
 	for _, stage := range []stage{stageOpen, stageSealed} {
-		s.table.at(stage).visit(window.DueThroughMs(&s.Clock, &s.Policy), func(entry *scheduled) bool {
+		s.table.at(stage).visitThrough(&throughMs, func(entry *scheduled) bool {
 			buffer := s.table.bufferOf(s.table.row(entry.row))
 			if buffer == nil {
 				if entry.pendingAtMs >= oldestPackedMs {
@@ -117,6 +122,7 @@ func (s *Store) FinalizationLagMs() (lagMs int64) {
 				oldestPackedMs, buffer = entry.pendingAtMs, s.swarmAt(entry.row).Buffer
 			}
 			lagMs = max(lagMs, buffer.LagMs(&s.Clock, &s.Policy))
+			throughMs = window.LagsOverThroughMs(lagMs, &s.Clock, &s.Policy)
 			return true
 		})
 	}
