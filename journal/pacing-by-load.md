@@ -1,5 +1,7 @@
 # Pacing windows by the load, and what is left of the tail
 
+**Superseded in part** by [a-share-of-the-beat.md](a-share-of-the-beat.md), which replaces the pace and the wait for collections.
+
 ## The problem
 
 Runs that met a window failed from 114,000 announces a second, and those between two windows passed 130,000. All windows fall due at one moment. They were sealed and scored in 6.5 s whatever the load, and their findings were then judged at full speed.

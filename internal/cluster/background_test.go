@@ -1,8 +1,12 @@
 package cluster
 
 import (
+	"strconv"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/virtual"
 )
 
 func TestBackgroundCommandsTakeTurnsUntilTheyAreDue(t *testing.T) {
@@ -44,4 +48,26 @@ func TestTheBackgroundShareFollowsTheIdleTime(t *testing.T) {
 			t.Errorf("%+v: commands are %v apart", c, got)
 		}
 	}
+}
+
+func TestEachFragmentOfABackgroundCommandTakesATurn(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		r, shard := newRig(t), testLayout.TorrentGroups()[0]
+		r.factory = func(group fsm.Group, archive fsm.Archive) fsm.StateMachine {
+			return &assembling{StateMachine: newTally(group, archive)}
+		}
+		r.found().awaitWhole()
+		node := r.node(0)
+		node.SplitLargeCommands(func(fsm.Group) bool { return true })
+		for bytes, want := range map[int]int{1: 1, fsm.FragmentBytesMax: 1, 2*fsm.FragmentBytesMax + 1: 3} {
+			const taken = 200 * time.Millisecond
+			node.share.take(time.Now(), time.Now(), taken)
+			began, turns := time.Now(), 0
+			reply, err := node.Background(func() time.Time { turns++; return began.Add(time.Hour) }).Propose(shard, make([]byte, bytes))
+			must(t, err)
+			if took := time.Since(began); string(reply[1:]) != strconv.Itoa(bytes) || turns != want || took < taken {
+				t.Errorf("%d bytes took %d turns and %v, and the reply is %q", bytes, turns, took, reply)
+			}
+		}
+	})
 }

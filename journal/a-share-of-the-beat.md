@@ -1,0 +1,63 @@
+# A share of the beat for background commands
+
+This supersedes the pace and the wait for collections of [pacing-by-load.md](pacing-by-load.md). The lane and its half for late jobs stay.
+
+## The problem
+
+With 25 million peers and 50,000 announces a second on separate machines, 0 to 8% of announces took over 50 ms between windows, and 6 to 18% while they were scored. Four mechanisms spaced out the commands that windows make. They delayed verdicts by up to 35 s, and no run had shown a gain.
+
+## What an announce waits for
+
+**At full size, windows take little CPU, but they disturb the beat.** These are one node's counters, with all three alive and windows of 2 minutes.
+
+| | between windows | during them |
+| --- | --- | --- |
+| An announce's mean time in the node, ms | 16 to 18 | 20 to 28 |
+| Syncs of the log a second | 150 to 170 | 200 to 225 |
+| Frames sent a second | 1,400 | 1,650 to 1,720 |
+| The lane's time for scoring, following and member shards, cores | 0.26 | 0.38 to 0.46 |
+| Garbage, MB a second | 50 to 60 | 80 to 90 |
+
+A beat of 10 ms needs 100 syncs a second. Every seal, result and page of judging was proposed at once, and so was each delivery over 32 KiB or after a full one. Each had its own frames and its own sync, behind which the beat's waited.
+
+[A build with probes](patches/probes-of-an-announce.patch) noted each command over 0.7 ms, each wait of a leader's job, each sync and each collection, beside the latencies of every 100 ms. It ran as two live nodes of 2 cores on a shared EPYC machine.
+
+| suspect | measured | verdict |
+| --- | --- | --- |
+| A leader's seals and results | A part takes 1 ms, and 4 at p99 | Small |
+| Ticks and sweeps | With 5 million peers, 1.3 ms for a tick that sweeps, and 8.5 at most. At full size they are 1.2% of a node's profile. | Left alone. Smaller sweeps would need a feature level. |
+| A scrape of the metrics | **2 to 8 ms on every leading shard** while windows are due, since the lag was found by walking them all | Mended. The first window now bounds the others' lag. |
+| A snapshot's hold on a shard | 22 waits over 1 ms in a minute | Small |
+| A leader's job, from being queued to running | 3 ms at the median of those over 2, **14 at their p99** and 24 at most | The largest part. In a trace, the processors were held by other leaders' jobs (a quarter), the port's turn (a quarter) and the lane (a sixth). |
+| Collections | 14 to 22% over 30 ms during one, against 1 to 2% otherwise | The worst moments, for 3% of the time. Windows make them more frequent. |
+
+## Five designs in one run
+
+One cluster changed its design with each window of 20 s, at 38,000 announces a second from 700,000 peers, of which a tenth download. The files were in memory, and each sync slept for 1.5 ms. Totals were exact. Each cell lists the windows in order.
+
+| design | over 30 ms, % | mean, ms | syncs a second | last verdict, s after due |
+| --- | --- | --- | --- | --- |
+| As it was | 4.1, 6.6, 7.0 | 15.5, 17.9, 18.2 | 111, 130, 143 | 18 |
+| Without the deliveries' spacing and the wait for collections | 18.8, 3.9, 4.2, 4.9 | 22.2, 15.4, 16.1, 16.7 | 130, 129, 118, 118 | 18 |
+| That, and without any pace | 8.5, 4.8, 3.7 | 19.3, 17.2, 15.6 | 131, 134, 121 | 9 to 10 |
+| The pace, and commands ride the beat | 1.3, 4.5, 4.7 | 13.2, 15.6, 16.6 | 89, 80, 81 | 18 |
+| No pace, and one command rides each beat | 3.8, 12.2, 2.4 | 16.1, 19.1, 15.0 | 83, 94, 111 | 9 to 13 |
+
+The host's noise is larger than any difference in the tail. What the run does show is that riding the beat saves a third of the syncs, and that no pace halves the verdicts' delay without a visible cost.
+
+## The design
+
+- **All of a worker's commands ride the beat,** deliveries included, whatever their size. Only the fragments of a command over 256 KiB leave at once.
+- **Seals, results and pages of judging are one class,** `cluster.Node.Background`. A node's callers take turns, 6 ms × busy ÷ idle apart on 4 cores: not at all without announces, 6 ms at half of the cores, and 54 ms from 90%. The busiest node counts, with its background work, so that work slows itself down. A fragment takes a turn too, which spreads a storm's result out.
+- **Each command has a deadline,** on an even line through the time that its window may take. It waits for its turn no longer than that. The line is only a floor under the speed, where the old pace was also a ceiling. So the 35 s remain the bound on full cores, but light windows no longer use them.
+
+`pace`'s rests and its ramp from 60 to 80%, `spacingAfter`, `AfterCollection`, the courier's two callers and the sequencer's measure of round trips are gone. The 25 s now derive from the sequencer's 30.
+
+Neither pages nor their order have changed, so no verdict depends on any of this.
+
+| considered | why not |
+| --- | --- |
+| A share without deadlines until the end | Work that is twice the share rushes at the end, at seven times the rate. The line needs only the backlog's weight, which was read already. |
+| A share by bytes | A page of judging has 10 bytes and takes 5 ms. Every such command is already cut to a few milliseconds, so they are counted. |
+| A limit on commands in flight | Far nodes would finalize at a few pages a second. |
+| Deliveries in the class | Members' reads wait for them. Since findings are only queued on delivery, the 120 µs that `spacingAfter` allowed for each were out of date, and it never saw those of a storm, which are shelved. |
