@@ -18,7 +18,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The baseline](baseline.md)
 - [One lane for background work](background-lane.md) **Superseded in part** by [what-replication-costs](what-replication-costs.md).
 - [What replication costs, and what the slowest announces wait for](what-replication-costs.md)
-- [Pacing windows by the load, and what is left of the tail](pacing-by-load.md)
+- [Pacing windows by the load, and what is left of the tail](pacing-by-load.md) **Superseded in part** by [a-share-of-the-beat](a-share-of-the-beat.md).
+- [A share of the beat for background commands](a-share-of-the-beat.md)
 - [Collections, after the lane](rare-collections.md)
 - [Large deletions and writes](paced-deletion.md)
 - [The pace of snapshots and compactions](pace-of-snapshots.md)
@@ -28,6 +29,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [What an announce costs a shard that has aged](an-aged-shard.md)
 - [What holds up a torrent of 200,000 peers](stalls-of-a-hot-torrent.md)
 - [A hot torrent, traced call by call](a-hot-torrent-traced.md)
+- [A hot torrent is bound by one core](a-hot-torrents-one-core.md)
 - [What an announce costs after it is acknowledged](after-the-announce.md) **Superseded in part** by [archive-by-group](archive-by-group.md) and [accounts-in-place](accounts-in-place.md).
 - [Usage in place, and why members' reads were late](accounts-in-place.md)
 - [What a window costs from its seal to its verdicts](from-seal-to-verdict.md)
