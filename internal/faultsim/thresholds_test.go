@@ -80,6 +80,9 @@ var thresholds = []threshold{
 	{"cluster/replica", "snapshotHaste", 100e6, 2000e6},
 	{"cluster/replica", "savedBytesPerSec", 64, 4096},
 	{"cluster/disk", "copyBytesMax", 64, 4096},
+	// The tables that are made of imported history.
+	{"cluster/archive", "runBytesMin", 1, 64},
+	{"cluster/archive", "tableBytes", 1, 2048},
 }
 
 // Without -tiny this only checks that each threshold can still be found.

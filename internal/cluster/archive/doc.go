@@ -28,6 +28,7 @@
 //	  - 3, data: the machine's key, escaped; the machine's value.
 //
 // A replica that needs a snapshot gives its mark, and is sent only the deletes and keys after it.
+// If those are many, it makes tables of them itself.
 //
 // # Compact history
 //

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"io"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,9 +58,17 @@ func (f fencedFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return f.FS.Create(name, category)
 }
 
+// Link moves the file, since not every file system has hard links. Pebble links only an imported table, and then removes that name.
+func (f fencedFiles) Link(from, to string) error {
+	f.pass()
+	return f.Rename(from, to)
+}
+
 // Remove implements vfs.FS.
 func (f fencedFiles) Remove(name string) error {
-	f.pass()
+	if f.pass(); strings.HasSuffix(name, importSuffix) {
+		return nil
+	}
 	return f.FS.Remove(name)
 }
 

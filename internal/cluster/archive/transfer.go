@@ -22,9 +22,6 @@ const (
 	pageBytesMax = 1 << 30 // a page is larger than pageBytes by at most one value
 )
 
-// ErrOvertaken ends an Import during which the replica itself wrote, or left.
-var ErrOvertaken = errors.New("the archive changed during a transfer")
-
 // ErrDeletedSince ends an exact Export that might lack something.
 var ErrDeletedSince = errors.New("a later entry has deleted from the archive")
 
@@ -223,65 +220,4 @@ func Deletions(r io.Reader, group fsm.Group, deleted func(from []byte)) error {
 		}
 		return nil
 	})
-}
-
-// Import applies an Export that was made after this archive's mark, from.
-//
-// The mark moves only at the end. An Import that breaks off has applied some of
-// what follows the mark, and both the log and another Import apply all of that
-// again in order, so either converges.
-func (g *Group) Import(r io.Reader, from uint64) error {
-	g.storing.Lock()
-	clears := g.clears
-	g.storing.Unlock()
-	if g.spill(nil) != nil {
-		return g.store.Err()
-	}
-	export := exportReader{from: r, keys: g.keys}
-	if err := export.eachPage(func(records []record) (err error) {
-		batch := g.store.db.NewBatch()
-		for i := 0; i < len(records) && err == nil; i++ {
-			r := &records[i]
-			if r.section() == sectionJournal {
-				err = g.deleteIfPresent(batch, &r.deleted)
-			}
-			err = cmp.Or(err, batch.Set(r.key, r.value, nil))
-		}
-		if err != nil {
-			return errors.Join(err, batch.Close())
-		}
-		return g.commitImported(batch, clears, from, from)
-	}); err != nil {
-		return err
-	}
-	return g.commitImported(g.store.db.NewBatch(), clears, from, max(from, export.mark))
-}
-
-// deleteIfPresent spares a new replica a tombstone for each delete in history.
-func (g *Group) deleteIfPresent(batch *pebble.Batch, deleted *deletion) error {
-	from, to := g.keys.bound(nil, deleted.from), g.keys.bound(nil, deleted.to)
-	if !g.Complete() {
-		return batch.DeleteRange(from, to, nil) // a Fill may add to the range before this commits
-	}
-	iter, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-	if err != nil {
-		return err
-	}
-	present := iter.First()
-	if err := g.store.readEnded(iter.Close()); err != nil || !present {
-		return err
-	}
-	return batch.DeleteRange(from, to, nil)
-}
-
-func (g *Group) commitImported(batch *pebble.Batch, clears, from, mark uint64) error {
-	defer g.lockBoth()()
-	if g.mark != from || len(g.buffer.writes) > 0 || g.clears != clears {
-		return errors.Join(ErrOvertaken, batch.Close())
-	}
-	if err := g.commit(batch, mark); err != nil {
-		return err
-	}
-	g.mark = mark
-	return nil
 }
