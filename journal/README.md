@@ -34,6 +34,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Usage in place, and why members' reads were late](accounts-in-place.md)
 - [What a window costs from its seal to its verdicts](from-seal-to-verdict.md)
 - [One loop for a plain request, from accept to close](port-loops.md)
+- [An announce's own memory is cold](cold-requests.md)
 - [The parts of a torrent shard](parts-of-a-torrent-shard.md)
 - [A rate must hold through a whole window](whole-windows.md)
 - [The ceilings after the lane, the short path and the new swarms](ceilings-after-the-lane.md) **Superseded in part** by [whole-windows](whole-windows.md).
