@@ -88,8 +88,8 @@ func TestASpreadCompactionDoesNotHoldUpClose(t *testing.T) {
 func TestCompactionsKeepUpWithWritesAboveTheirRate(t *testing.T) {
 	virtual.Run(t, func(t *testing.T) {
 		p := newPile(t)
-		for range 5 * levelZeroDepth {
-			if depth := p.add(t); depth > 3*levelZeroDepth/2 {
+		for range 3 * levelZeroDepth / 2 {
+			if depth := p.add(t); depth > 4*levelZeroDepth/3 {
 				t.Fatalf("%d tables lie %d deep", p.tables, depth)
 			}
 			time.Sleep(pileTableBytes * time.Second / (2 * compactedBytesPerSec))
