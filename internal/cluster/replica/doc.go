@@ -137,7 +137,8 @@
 // # Snapshots
 //
 // A replica takes a snapshot when it has logged an eighth of what its last one held, at least 6
-// MiB, and after 15 minutes at the latest. Within 40 s of the last it takes twice what that held. A
+// MiB, and after 15 minutes at the latest. Within 40 s of the last it takes twice what that held. A node
+// saves 24 MiB of state a second, and more only for a replica that has logged half of its own. A
 // shard goes on applying meanwhile: it is encoded a piece at a time, and a command first sets aside
 // the old form of what it changes. Writing and sending happen apart from the machine and from Raft's
 // traffic. For up to 15 minutes a leader keeps older entries on its disk for a follower that lacks them, up to the
