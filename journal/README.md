@@ -64,6 +64,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 
 - [The largest site on separate machines](largest-site-on-machines.md)
 - [The peak at full size with a node dead](peak-with-a-node-dead.md)
+- [When free heap goes back to the system](giving-memory-back.md)
 - [Restarts at full size](restarts-at-full-size.md)
 - [Restoring the directory](restoring-the-directory.md)
 - [A node that returns, and the two that went on](a-returning-node.md)

@@ -74,3 +74,22 @@ func TestGarbageFitsTheBudgetAndIsNeverForbidden(t *testing.T) {
 		}
 	}
 }
+
+func TestFreeHeapGoesBackOnlyIfMostOfItWouldStayAway(t *testing.T) {
+	for name, test := range map[string]struct {
+		live, objects, free, garbage uint64
+		want                         bool
+	}{
+		"the largest site after a burst of windows": {3900, 3950, 1650, 1300, false},
+		"the same, just before a collection":        {3900, 5150, 450, 1300, false},
+		"the largest site after a restore":          {3200, 3250, 3000, 1066, true},
+		"a small node after an import":              {100, 120, 400, 112, true},
+		"a small node at rest":                      {100, 120, 150, 112, false},
+		"a tight budget, and little to gain":        {400, 405, 80, 25, false},
+	} {
+		u := usage{live: test.live * mib, objects: test.objects * mib, free: test.free * mib}
+		if got := u.hasSurplus(test.garbage * mib); got != test.want {
+			t.Errorf("%s: a surplus is %v", name, got)
+		}
+	}
+}
