@@ -13,7 +13,7 @@ One shard's snapshot of the model was packed and written in each way, in single 
 
 | step | CPU, ns for each byte of state | size |
 | --- | --- | --- |
-| Encoding, most of it cache misses | about 0.9 | |
+| Encoding, most of it cache misses | about 1.1 | |
 | S2, in blocks of 4 to 64 KiB | 1.2 | 0.67 to 0.69, and 0.76 once the peers have announced |
 | MinLZ at its fastest | 1.1 | 0.66 |
 | zstd at its fastest | 7.3 | 0.60 |
@@ -23,7 +23,7 @@ One shard's snapshot of the model was packed and written in each way, in single 
 | Overwriting an old file | 0.3 | |
 | Writing past the page cache | 0.2 | |
 
-So a save that packs cannot cost much less than 2.4 ns a byte, and one that does not 1.4. It cost about 2.9. The gain had to come from fewer bytes.
+So a save that packs cannot cost much less than 2.7 ns a byte, and one that does not 1.7. In the model it cost 3.4. The gain had to come from fewer bytes.
 
 ## How much changes
 
@@ -48,10 +48,10 @@ Nearly every announce is another peer's, and a swarm has five. This is one shard
 | A snapshot for each third of its size, not each eighth | 0.09, counted | No. Restarts would be longer at any load. |
 | **24 MiB of state a second for the whole node** | 0.11 with the chunks, measured on a host that was a fifth slower | Chosen. |
 
-The pace binds only where a node has over 1 GB of state, and logs over about 20,000 announces a second. Other sites save as often as before. A shard that has logged half of its size does not wait for the pace, which bounds the log above the peak.
+The pace binds only where a node has over 1 GB of state, and takes over about 12,000 announces a second. Other sites save as often as before. A shard that has logged half of its size does not wait for the pace, which bounds the log above the peak.
 On separate machines each shard was then saved every 123 s, and a node wrote 49 MB/s in all, where it had written 64 to 86.
 
-**What it costs,** at that peak only:
+**What it costs** at the peak, and less at lower rates:
 
 - A restart applies 60 s of the log on average, where it was 20. At 0.35 to 0.48 of a core that is 14 to 19 s more of CPU, or 4 to 5 s on four cores. This is counted, and was not timed. A node that is sent snapshots has as much more to apply after them.
 - The log took 1.7 GB of the disk, where it had taken 0.7 to 1.0, beside 2.4 of snapshots.
