@@ -61,3 +61,11 @@ Neither pages nor their order have changed, so no verdict depends on any of this
 | A share by bytes | A page of judging has 10 bytes and takes 5 ms. Every such command is already cut to a few milliseconds, so they are counted. |
 | A limit on commands in flight | Far nodes would finalize at a few pages a second. |
 | Deliveries in the class | Members' reads wait for them. Since findings are only queued on delivery, the 120 µs that `spacingAfter` allowed for each were out of date, and it never saw those of a storm, which are shelved. |
+
+## Imports and releases
+
+Their commands are in the class too, without a deadline. They had `yield.Spacer`, which sees only the node that serves the request. So a release also rested for as long as each step had taken, even on an idle cluster, and an import staggered its commands by 4 ms. All three are gone from there.
+
+Two live nodes of 2 cores took 25,000 announces a second beside `bench --disturb import`, with the builds in turn and exact totals. Announces had a p99 of 82, 159 and 134 ms before, and 143, 78 and 108 now, against 21 to 26 without an import. **That is no gain and no loss,** with one mechanism in place of three.
+
+`yield.Spacer` remains for what proposes nothing: a release's preview, and the streams of backups and transfers.

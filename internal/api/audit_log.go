@@ -6,7 +6,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // LogListing asks for a page of the audit log.
@@ -152,7 +151,7 @@ var Undo = operation("changes.undo", "POST /v1/changes/{change}/undo", ScopeAdmi
 			return undone, err
 		}
 		defer c.unlistSince(c.unlistedBefore())
-		if err := c.catchUpAfter(directory.Undo(&pacedCaller{Caller: c.Cluster, spacer: new(yield.Spacer)}, c.act, r.Change)); err != nil {
+		if err := c.catchUpAfter(directory.Undo(&overlapper{Caller: c.background()}, c.act, r.Change)); err != nil {
 			return undone, err
 		}
 		own, err := c.edits(directory.ActID(c.act.ID), directory.Page{})

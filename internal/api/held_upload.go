@@ -15,7 +15,7 @@ import (
 
 // heldUpload returns this node for package held, once the cluster follows a rule.
 func (s *Service) heldUpload(rule model.Rule) (*held.Cluster, error) {
-	return &held.Cluster{Caller: s.Cluster, Directory: s.Directory, Layout: s.Layout, NowMs: s.NowMs(), Epoch: s.Cluster.Epoch()}, s.needRule(rule)
+	return &held.Cluster{Caller: s.Cluster, Background: s.background(), Directory: s.Directory, Layout: s.Layout, NowMs: s.NowMs(), Epoch: s.Cluster.Epoch()}, s.needRule(rule)
 }
 
 // HeldStatement tells a site what a member may know of its held upload.

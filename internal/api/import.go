@@ -117,7 +117,6 @@ func (c call) readImport(r *Lines) (*intake, error) {
 // cluster's state, so that every attempt cuts them into the same commands.
 type intake struct {
 	*Service
-	spacer   yield.Spacer
 	counts   Imported
 	rows     directory.Rows
 	members  map[model.MemberID]bool

@@ -15,7 +15,7 @@ import (
 
 func (c call) applyImport(in *intake) error {
 	unlisted, policy := c.unlistedBefore(), c.Directory.Policy()
-	ticket, err := directory.ImportWhole(&pacedCaller{Caller: c.Cluster, spacer: &in.spacer}, c.act, &in.rows, in.begun, &policy)
+	ticket, err := directory.ImportWhole(&overlapper{Caller: c.background()}, c.act, &in.rows, in.begun, &policy)
 	if err := c.catchUpAfter(err); err != nil {
 		return err
 	}

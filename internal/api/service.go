@@ -41,6 +41,8 @@ type Config struct {
 	Cluster Cluster
 	// Routine, if set, takes the place of Cluster for witnesses' reports, which no person waits for.
 	Routine fsm.Caller
+	// Background, if set, does so for imports and releases of held bytes.
+	Background fsm.Caller
 	// Directory is this node's copy.
 	Directory *directory.Directory
 	Layout    fsm.ShardMap

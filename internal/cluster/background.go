@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -21,7 +22,7 @@ const (
 
 // Background is Routine for a long series of commands that no announce waits for. All such callers of a node take
 // turns, at a rate that follows the idle time of the busiest node, since every replica has to apply them.
-// No command waits for its turn beyond the time that due returns.
+// No command waits for its turn beyond the time that due returns, unless that is nil.
 func (n *Node) Background(due func() time.Time) fsm.Caller { return background{n, due} }
 
 type background struct {
@@ -34,7 +35,12 @@ func (b background) Propose(group fsm.Group, command []byte) ([]byte, error) {
 }
 
 func (b background) awaitTurn() {
-	if wait := b.share.take(time.Now(), b.due(), backgroundSpacing(b.BusyPercent(), yield.Cores())); wait > 0 {
+	now := time.Now()
+	due := now.Add(math.MaxInt64)
+	if b.due != nil {
+		due = b.due()
+	}
+	if wait := b.share.take(now, due, backgroundSpacing(b.BusyPercent(), yield.Cores())); wait > 0 {
 		sleep.For(b.closing, wait)
 	}
 }

@@ -55,7 +55,8 @@ func (n *node) newService(token string) *api.Service {
 	}
 	outboxes.NowMs = n.cluster.NowMs
 	return api.New(api.Config{
-		Cluster: n.cluster, Routine: n.cluster.Routine(), Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
+		Cluster: n.cluster, Routine: n.cluster.Routine(), Background: n.cluster.Background(nil),
+		Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
 		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, noteBackup),
 		Profiles: profiles, NoteBackup: noteBackup, Followers: api.NewFollowers(n.cluster), Logger: n.logger,
 		Outboxes:     outboxes,

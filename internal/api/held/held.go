@@ -12,6 +12,8 @@ import (
 // Cluster is what the workflows need of a node, for one request.
 type Cluster struct {
 	Caller fsm.Caller
+	// Background takes its place for the steps of a release.
+	Background fsm.Caller
 	// Directory is the node's copy, which must be current.
 	Directory *directory.Directory
 	Layout    fsm.ShardMap

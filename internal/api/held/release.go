@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -22,7 +21,6 @@ const (
 	payeesListedMax = 200
 	// partBytes is where a command with a preview's pages ends.
 	partBytes = 128 << 10
-	restMax   = 50 * time.Millisecond
 )
 
 // Payee is what a release would pay one member.
@@ -259,8 +257,7 @@ func withNote(err error, note string) error {
 
 // pay goes on from wherever the shard says that the release is, since another attempt may be under way.
 func (w *swarms) pay(shard fsm.Group, l *ledger.Selection, order *ledger.ReleaseOrder) (ledger.Released, error) {
-	for spacer := new(yield.Spacer); ; spacer.Wait() {
-		began := time.Now()
+	for {
 		step, err := ledger.ReadRelease.Call(w.Caller, shard, &order.ID)
 		if err != nil || step.Done() {
 			return step.Released, err
@@ -268,12 +265,10 @@ func (w *swarms) pay(shard fsm.Group, l *ledger.Selection, order *ledger.Release
 		order.Page = step.Next
 		payable, _ := w.withoutBarred(step.Shown)
 		if order.CheckedPage, err = w.check(l, payable); err == nil {
-			_, err = ledger.PayRelease.Call(w.Caller, shard, order)
+			_, err = ledger.PayRelease.Call(w.Background, shard, order)
 		}
 		if err != nil {
 			return step.Released, err
 		}
-		// The spacer sees only this node, and every replica of the shard has just worked.
-		time.Sleep(min(time.Since(began), restMax))
 	}
 }

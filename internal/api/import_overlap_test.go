@@ -11,7 +11,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // distantTrip dwarfs the rests that a busy machine adds.
@@ -62,7 +61,7 @@ func TestAnImportOverlapsItsChunksUnlessTheirOrderMatters(t *testing.T) {
 			if c.repeats {
 				rows.Torrents[6000], want = rows.Torrents[3000], torrents-1
 			}
-			began, caller, act := time.Now(), &pacedCaller{Caller: d, spacer: new(yield.Spacer)}, directory.Act{ID: 1 << 20}
+			began, caller, act := time.Now(), &overlapper{Caller: d}, directory.Act{ID: 1 << 20}
 			ticket, err := directory.ImportWhole(caller, act, rows, false, &policy)
 			if c.failAt > 0 {
 				if !errors.Is(err, fsm.ErrUnavailable) {
@@ -80,7 +79,7 @@ func TestAnImportOverlapsItsChunksUnlessTheirOrderMatters(t *testing.T) {
 
 func TestOverlapReportsTheFirstErrorInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		caller := &pacedCaller{Caller: &distantDirectory{Directory: directory.New(model.Policy{}, nil)}, spacer: new(yield.Spacer)}
+		caller := &overlapper{Caller: &distantDirectory{Directory: directory.New(model.Policy{}, nil)}}
 		errs, begun := []error{nil, errors.New("slow"), errors.New("quick")}, 0
 		err := caller.Overlap(10*overlappedMax, func(i int) error {
 			begun++
