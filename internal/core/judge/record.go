@@ -253,3 +253,6 @@ func (r *Record) Unbacked() int64 { return r.v2.Unbacked() }
 
 // Advanced returns the part of those that the allowance has paid.
 func (r *Record) Advanced() int64 { return r.v2.Advanced() }
+
+// TooFast returns the part of them that was past the limit on speed.
+func (r *Record) TooFast() int64 { return r.v2.TooFast() }

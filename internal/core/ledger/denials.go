@@ -24,17 +24,22 @@ type denials struct {
 type denial struct {
 	host model.HostID
 	lot
+	// others is what else of its claim is unbacked.
+	others int64
 }
 
 func (d *denial) Code(c *codec.Coder) {
 	codec.Uint(c, &d.host)
 	d.lot.Code(c)
+	codec.Int(c, &d.others)
 }
 
 func (d *denials) Code(c *codec.Coder) {
 	codec.MapFunc(c, &d.byTorrent, model.InfoHash.Compare, func(c *codec.Coder, hash *model.InfoHash) { hash.Code(c) }, codec.Slice[denial])
 	codec.Map(c, &d.named, codec.Uint[model.HostID], codec.Int[int64])
 }
+
+func (d *denials) name(hash model.InfoHash) bool { return d != nil && len(d.byTorrent[hash]) > 0 }
 
 func (d *denials) set(hash model.InfoHash, list []denial) {
 	if d.byTorrent[hash] = slices.DeleteFunc(list, func(one denial) bool { return one.bytes <= 0 }); len(d.byTorrent[hash]) == 0 {
@@ -57,28 +62,29 @@ func (h *holds) followDenials(step *Step, after *judge.Record) {
 	}
 	for _, seen := range f.Hosts {
 		if seen.Denied > 0 {
-			h.deny(seen.Host, step.hold(min(seen.Denied, f.Claimed)), seen.Denied)
+			h.deny(seen.Host, step.hold(min(seen.Denied, f.Claimed)), seen.Denied, max(0, f.Claimed-max(0, f.Backed)-seen.Denied))
 		}
 	}
 }
 
 // deny notes a part of a claim. A torrent's list of holdsMax merges them, as a book does.
-func (h *holds) deny(host model.HostID, part hold, named int64) {
+func (h *holds) deny(host model.HostID, part hold, named, others int64) {
 	if h.denials == nil {
 		h.denials = &denials{map[model.InfoHash][]denial{}, map[model.HostID]int64{}}
 	}
-	d, added := h.denials, denial{host, lot{windowMs: part.windowMs, percent: part.percent(), bytes: part.bytes}}
+	d, added := h.denials, denial{host, lot{windowMs: part.windowMs, percent: part.percent(), bytes: part.bytes}, others}
 	d.named[host] = model.Add(d.named[host], named)
 	list := d.byTorrent[part.hash]
 	if at := slices.IndexFunc(list, func(one denial) bool { return one.host == host && one.percent == added.percent }); at >= 0 && len(list) >= holdsMax {
-		list[at].bytes = model.Add(list[at].bytes, added.bytes)
+		one := &list[at]
+		one.windowMs, one.bytes, one.others = max(one.windowMs, added.windowMs), model.Add(one.bytes, added.bytes), model.Add(one.others, others)
 	} else {
 		d.set(part.hash, append(list, added))
 	}
 }
 
-// lowerDenials follows late backing, which is for a window's other bytes before its denied ones.
-// Holds that were merged have lost their windows, so no machine's denials fall by more than was backed.
+// lowerDenials follows late backing, which is for a window's other bytes before its denied ones. The scorer names merged claims
+// by their first window, so backing for an earlier one lowers a denial too, as far as the holds lack its bytes.
 func (h *holds) lowerDenials(f *evidence.Finding) {
 	list := h.denials.byTorrent[f.InfoHash]
 	if len(list) == 0 {
@@ -88,10 +94,20 @@ func (h *holds) lowerDenials(f *evidence.Finding) {
 	for _, l := range h.lotsOf(f.InfoHash) {
 		unbacked[l.windowMs] = model.Add(unbacked[l.windowMs], l.bytes)
 	}
+	releases := releasesOf(f)
 	for i := range list {
 		one := &list[i]
-		fall := max(0, min(one.bytes-unbacked[one.windowMs], f.Released-lowered[one.host]))
-		one.bytes, lowered[one.host] = one.bytes-fall, lowered[one.host]+fall
+		var own, upToOwn int64
+		for _, r := range releases {
+			if r.windowMs == one.windowMs {
+				own += r.bytes
+			}
+			if r.windowMs <= one.windowMs {
+				upToOwn += r.bytes
+			}
+		}
+		fall := min(one.bytes, max(0, own-one.others, min(one.bytes-unbacked[one.windowMs], upToOwn, f.Released-lowered[one.host])))
+		one.bytes, one.others, lowered[one.host] = one.bytes-fall, max(0, one.others-own), lowered[one.host]+fall
 	}
 	h.denials.set(f.InfoHash, list)
 }

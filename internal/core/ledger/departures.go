@@ -26,6 +26,8 @@ const (
 	// released were paid by staff, and observed, from level 7, by the observing stage. Both count as unheld.
 	released
 	observed
+	// tooFast, from level 7, stands beside the hold of a claim that was past the limit on speed. It takes that claim's backing, which pays nothing.
+	tooFast
 )
 
 // lot is the unbacked bytes of one torrent and window that have the same fate.
@@ -96,14 +98,16 @@ func (d *departures) set(hash model.InfoHash, lots []lot) {
 	}
 }
 
-// sweep forgets, now and then, the lots that no swarm can back any more.
-func (d *departures) sweep(nowMs int64, policy *model.Policy) {
+// sweep forgets, now and then, the lots that no swarm can back any more, unless a revocation may still look for them.
+func (d *departures) sweep(nowMs int64, denials *denials, policy *model.Policy) {
 	ageMs := max(policy.WindowMs, policy.IntervalMs)
 	if nowMs-d.sweptAtMs < lotSweepAges*ageMs {
 		return
 	}
 	for _, hash := range slices.Collect(maps.Keys(d.byTorrent)) {
-		d.set(hash, slices.DeleteFunc(d.byTorrent[hash], func(l lot) bool { return l.windowMs < nowMs-lotAgeMax*ageMs }))
+		if !denials.name(hash) {
+			d.set(hash, slices.DeleteFunc(d.byTorrent[hash], func(l lot) bool { return l.windowMs < nowMs-lotAgeMax*ageMs }))
+		}
 	}
 	d.sweptAtMs = nowMs
 }

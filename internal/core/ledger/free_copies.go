@@ -61,6 +61,11 @@ func (r *freeRow) Code(c *codec.Coder) {
 	codec.Uint(c, &r.position)
 }
 
+// wasAssumed reports whether a read as of a position shows that a cached row was only taken to be at the cap.
+func (r *freeRow) wasAssumed(read freeRow, position uint64) bool {
+	return r.position <= position && read.position <= r.position && read.copyPPM <= r.copyPPM && read != *r
+}
+
 type cachedRow struct {
 	freeRow
 	usedAtMs int64
@@ -243,7 +248,7 @@ var loadFreeRows = fsm.Command(126, func(s *Shard, at fsm.Stamp, read *freeRows)
 	}
 	for i, pair := range read.pairs {
 		row, cached := s.free.cache[pair]
-		if !cached {
+		if !cached || s.policy().Follows(model.AssumedCopiesAreReadAgain) && row.wasAssumed(read.rows[i], read.position) {
 			row.freeRow = freeRow{read.rows[i].copyPPM, min(read.rows[i].position, s.feed.position)} // a salvage leaves findings out
 		}
 		s.free.cache[pair] = cachedRow{row.freeRow, at.AtMs}

@@ -26,6 +26,10 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 			step.Cover = cmp.Or(step.Cover, new(ruling.Cover))
 			step.Cover.Excused = excused
 		}
+		if sure := h.sureOfDeparted(&step.Finding); sure != 0 && policy.Follows(model.NamedDenials) {
+			step.Cover = cmp.Or(step.Cover, new(ruling.Cover))
+			step.Cover.Sure = sure
+		}
 	case StepPardon:
 		step.Unpaid = h.newest(step.Unpaid.Bytes, before)
 	case StepVoid:
@@ -45,7 +49,7 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 		h.begin(before, step)
 	}
 	transfers = h.priceNamed(before, after, step, found, policy)
-	if h.departed.sweep(step.AtMs, policy); policy.Follows(model.NamedDenials) {
+	if h.departed.sweep(step.AtMs, h.denials, policy); policy.Follows(model.NamedDenials) {
 		h.followDenials(step, after)
 	}
 	return transfers, true
@@ -147,6 +151,9 @@ func (h *holds) moveNamed(m *move, before, after *judge.Record, step *Step, foun
 	h.departed.add(advanced, unbacked.split(max(0, min(after.Advanced()-before.Advanced()+m.repaid, unbacked.bytes))))
 	if policy.Follows(model.NamedDenials) {
 		h.departed.add(observed, unbacked)
+		if step.Kind == StepFinding && after.TooFast() > before.TooFast() {
+			h.departed.add(tooFast, step.hold(m.f.Claimed-max(0, m.f.Backed)))
+		}
 	} else {
 		h.departed.add(unheld, unbacked)
 	}

@@ -61,7 +61,9 @@ func (h *holds) lotsOf(hash model.InfoHash) []lot {
 // placeAll gives the wanted bytes to the lots that fit them best, and leaves in lots the departures that remain.
 func (m *match) placeAll(pooledToMs int64) {
 	const all = math.MaxInt64
+	m.place(all, func(wanted, l *lot) bool { return l.windowMs == wanted.windowMs && l.fate == tooFast })
 	m.place(all, func(wanted, l *lot) bool { return l.windowMs == wanted.windowMs })
+	m.place(all, func(_, l *lot) bool { return l.fate == tooFast })
 	m.cover.Pooled = slices.ContainsFunc(m.wanted, func(l lot) bool { return l.bytes > 0 && l.windowMs < pooledToMs })
 	// The scorer names merged claims by the first window, and the ledger by a later one. Both keep multipliers apart if they can.
 	m.place(all, func(wanted, l *lot) bool { return l.percent == wanted.percent && l.windowMs > wanted.windowMs })
@@ -108,7 +110,7 @@ func (m *match) place(most int64, fits func(wanted, l *lot) bool) {
 				m.cover.Unheld += bytes
 			case released, observed:
 				m.cover.Unheld, m.paid = m.cover.Unheld+bytes, m.paid+bytes
-			case pardoned:
+			case pardoned, tooFast:
 				m.cover.Pardoned += bytes
 			}
 		}

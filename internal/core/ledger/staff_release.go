@@ -78,7 +78,7 @@ func (h *holds) excuseOfReleased(f *evidence.Finding) int64 {
 	if f.Excused == 0 || h.departed.empty() {
 		return 0
 	}
-	var byFate [observed + 1]int64
+	var byFate [tooFast + 1]int64
 	for _, l := range h.departed.byTorrent[f.InfoHash] {
 		byFate[l.fate] = model.Add(byFate[l.fate], l.bytes)
 	}
@@ -93,6 +93,23 @@ func (h *holds) excuseOfReleased(f *evidence.Finding) int64 {
 		return max(-byFate[released], min(0, f.Excused+excused))
 	}
 	return max(0, min(byFate[released], f.Excused-room))
+}
+
+// sureOfDeparted returns the part of a finding's new sure bytes that its torrent has no room for, since they have left the holds.
+// They would otherwise earn the pay of the member's other torrents. An advance that proves sure frees the allowance for those.
+func (h *holds) sureOfDeparted(f *evidence.Finding) int64 {
+	if f.ExcusedParts.Sure <= 0 || h.departed.empty() {
+		return 0
+	}
+	room, departed := max(0, f.Claimed-f.Backed), int64(0)
+	for _, l := range h.lotsOf(f.InfoHash) {
+		if l.fate == stillHeld || l.fate == advanced {
+			room = model.Add(room, l.bytes)
+		} else {
+			departed = model.Add(departed, l.bytes)
+		}
+	}
+	return max(0, min(departed, f.ExcusedParts.Sure-room))
 }
 
 // Released is what a release has paid.

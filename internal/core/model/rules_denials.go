@@ -12,3 +12,6 @@ const AdvancesNeedExcusedHolds = Rule(Level7)
 
 // MergedHoldsKeepTheLaterWindow names merged holds so that whatever comes for one of their windows finds them before any later claim.
 const MergedHoldsKeepTheLaterWindow = Rule(Level7)
+
+// AssumedCopiesAreReadAgain drops the cap that was taken for a pair's free copies while they were unreadable, at their next read.
+const AssumedCopiesAreReadAgain = Rule(Level7)

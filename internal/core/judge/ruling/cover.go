@@ -15,6 +15,8 @@ type Cover struct {
 	Excused int64
 	// Released is, from feature level 7, the part of Unheld that staff or the observing stage have paid.
 	Released int64
+	// Sure is, from feature level 7, the part of the finding's new sure bytes that is no longer held.
+	Sure int64
 	// If Bounded is set, the allowance may pay no more than AdvanceMax of the bytes that are held.
 	Bounded    bool
 	AdvanceMax int64
@@ -35,9 +37,12 @@ func (v *Cover) Code(c *codec.Coder) {
 	codec.Int(c, &v.Advanced)
 	codec.Int(c, &v.Unheld)
 	codec.Int(c, &v.Pardoned)
-	excuses, released, denied := v.Excused != 0, v.Released != 0, v.Denied != Denied{}
-	if codec.Flags(c, &v.Pooled, &excuses, &released, &denied, &v.Bounded); excuses {
+	excuses, sure, released, denied := v.Excused != 0, v.Sure != 0, v.Released != 0, v.Denied != Denied{}
+	if codec.Flags(c, &v.Pooled, &excuses, &released, &denied, &v.Bounded, &sure); excuses {
 		codec.Int(c, &v.Excused)
+	}
+	if sure {
+		codec.Int(c, &v.Sure)
 	}
 	if v.Bounded {
 		codec.Int(c, &v.AdvanceMax)

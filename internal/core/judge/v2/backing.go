@@ -148,3 +148,6 @@ func (s *State) Unbacked() int64 { return s.backing.unbacked }
 
 // Advanced returns the part of those that the allowance has paid.
 func (s *State) Advanced() int64 { return s.backing.advanced }
+
+// TooFast returns the part of them that was past the limit on speed.
+func (s *State) TooFast() int64 { return s.backing.overSpeed }

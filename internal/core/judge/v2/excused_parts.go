@@ -4,7 +4,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // sureBytesMax is the most that a member is paid for sure bytes in allowancePeriodMs. It is chosen, and
@@ -28,10 +27,10 @@ func (p *excusedParts) Code(c *codec.Coder) {
 }
 
 // observe follows backing.add, which has left so many bytes excused.
-func (p *excusedParts) observe(f *evidence.Finding, cover *ruling.Cover, excused int64, policy *model.Policy) {
+func (p *excusedParts) observe(f *evidence.Finding, cover *ruling.Cover, excused int64) {
 	sure := f.ExcusedParts.Sure
-	if cover != nil && policy.Follows(model.NamedDenials) {
-		sure -= within(cover.Excused, sure) // staff have paid those
+	if cover != nil {
+		sure -= cover.Sure
 	}
 	p.sure.earned = min(shifted(p.sure.earned, sure), excused)
 	p.unreceived = min(shifted(p.unreceived, f.ExcusedParts.Unreceived), excused)
