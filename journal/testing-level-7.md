@@ -20,14 +20,7 @@ These come from reading, unless they say otherwise.
 
 **Credit**
 
-- `grant` in `judge/v2/backing.go` bounds late backing by the member's other unbacked bytes, so a claim past the limit on speed may be paid late.
-- Released bytes may earn sure bytes. One try did not show it, and may not have made any bytes sure.
-- Five minutes of unreadable history set a pair's free copies to the cap, which may outlast the mending.
-- With merged holds, late backing of other bytes may lower a denial, or pay later holds.
-- Departures are swept after 2,560 windows, and denials are not. A later revocation may pay that torrent's other holds.
-- Denials made at level 6 name no bytes. After the switch, a revocation paid other holds for 7 of 24 members in a mixed run on real processes.
-- An honest member that restarts its client, or runs a second one, may get a miss during an outage of the witnesses.
-- A revoked machine's false pieces, a refused peer or `port=0` may pass as unasked. The last paid in one real run of two.
+All of these were reproduced, and are now L28 and L37 to L41.
 
 **Bridges**
 
@@ -69,4 +62,4 @@ A tester who wrote none of them judged each. Most are as strict as before. These
 - `snapshot_transfers_test.go` runs at levels 6 and 7, which both send files. So the packed transfer meets cuts and deaths only in the simulator.
 - The replica's model no longer has the swap of level 6. Two new tests pin what that level does not send, and the held upgrade in `.ci/run` runs beside the real 0.7.0.
 - The tight simulator looks for gaps in a node's logs, where it first counted damaged replicas. It would miss one that is given up for its snapshot.
-- `TestGhostsSeedersArePaid` and the case `ring-known` pool several seeds in place of one, under the same limits. See [the record of proofs](proof-records.md).
+- `TestGhostsSeedersArePaid` and the case `ring-known` pooled several seeds in place of one. They are again as in 0.7.0: see [the record of proofs](proof-records.md).

@@ -1,6 +1,13 @@
 package witness
 
-import "time"
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/witness/wire"
+)
 
 // A member's silence is evidence only if nothing of ours kept it from answering. This file decides that for every kind of audit.
 
@@ -25,4 +32,30 @@ func (s *session) wasHindered(stopped bool) bool {
 	defer s.host.mu.Unlock()
 	s.task.contact.note(s.host.pollEvery())
 	return stopped || s.takeBytes == 0 || s.task.contact.lapsed
+}
+
+// controlTimeout is chosen. It outlasts one lost packet.
+const controlTimeout = 3 * time.Second
+
+// wasCutOff reports whether the machine has had no connection since a session began. On a quiet site a member could bring
+// that about by shutting its port. So before a request for a piece says so, it tries the peers that last accepted a dial.
+func (s *session) wasCutOff(ctx context.Context) bool {
+	meter, asks := &s.host.meter, s.task.Kind == model.AuditPossession || s.task.Kind == model.AuditServing
+	if asks && meter.cutOffSince(s.began) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var dials sync.WaitGroup
+		for _, to := range meter.lastAccepting() {
+			from := s.identity(familyOf(to.Addr())).Listen.Addr()
+			dials.Go(func() {
+				if conn, err := wire.DialerFrom(from, controlTimeout).DialContext(ctx, "tcp", to.String()); err == nil {
+					_ = conn.Close() // nothing was sent
+					meter.noteAccepted(to, nil)
+					cancel()
+				}
+			})
+		}
+		dials.Wait()
+	}
+	return meter.cutOffSince(s.began)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	counterLife = 32 * 24 * time.Hour
 	// failedAddrsMax bounds the addresses that one run of failures remembers.
 	failedAddrsMax = 1000
+	// acceptingMax is chosen, so that some of them are still there, and no one member's.
+	acceptingMax = 8
 )
 
 // meter counts what the machine has taken and whom it has reached, for its monthly
@@ -36,6 +39,8 @@ type meter struct {
 	forgotAt      time.Time
 	// connectedAt is when a dial was last accepted, or a member last called.
 	connectedAt time.Time
+	// accepting holds the latest endpoints that accepted a dial, one for each host, oldest first.
+	accepting []netip.AddrPort
 }
 
 // failedAddrs holds the addresses that have failed since one last succeeded.
@@ -59,12 +64,19 @@ func (m *meter) dialled(addr netip.Addr, answered bool) {
 }
 
 // noteAccepted follows every dial, also one that was cut short.
-func (m *meter) noteAccepted(err error) {
+func (m *meter) noteAccepted(to netip.AddrPort, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err == nil || errors.Is(err, wire.ErrNoHandshake) {
-		m.connectedAt = time.Now()
+		m.accepting = slices.DeleteFunc(m.accepting, func(e netip.AddrPort) bool { return wire.HostOf(e.Addr()) == wire.HostOf(to.Addr()) })
+		m.connectedAt, m.accepting = time.Now(), append(m.accepting[max(0, len(m.accepting)+1-acceptingMax):], to)
 	}
+}
+
+func (m *meter) lastAccepting() []netip.AddrPort {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.accepting)
 }
 
 // cutOffSince reports whether the machine has had no connection with anybody since a time.

@@ -168,7 +168,7 @@ func (s *session) run(ctx context.Context) error {
 		drain = probeDrain
 	}
 	err = errors.Join(err, s.leaveDrafting(drain))
-	s.hindered, s.cutOff = s.wasHindered(ctx.Err() != nil), s.host.meter.cutOffSince(s.began)
+	s.hindered, s.cutOff = s.wasHindered(ctx.Err() != nil), s.wasCutOff(ctx)
 	s.host.meter.ended(s.task.Kind, len(s.task.Dial) > 0 && !s.hindered, s.reached)
 	if err != nil {
 		return err

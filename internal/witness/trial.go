@@ -126,7 +126,7 @@ func (t *trial) connect(asking context.Context) *wire.Conn {
 		}
 		conn, err := t.host.turns.dial(asking, timeout, dial, self, to)
 		t.host.meter.dialled(to.Addr(), err == nil)
-		t.host.meter.noteAccepted(err)
+		t.host.meter.noteAccepted(to, err)
 		if err == nil {
 			return conn
 		}

@@ -8,6 +8,6 @@
 
 **Fix.** A witness's final report says `cut_off` if its machine has had no connection with anybody since the stay began. Such a request is no failure in [the record of proofs](../proof-records.md). A connection that is accepted counts, and one that is refused does not, since a firewall may refuse.
 
-**Cost.** A witness of 0.7.0 does not say it, so its silence still makes misses until it is upgraded. On a site so quiet that a machine meets nobody else, a known member with a closed port is unasked.
+**Cost.** A witness of 0.7.0 does not say it, so its silence still makes misses until it is upgraded. A member with a closed port could make a quiet machine say it too, which is [L28](L28-inventor-chooses-to-be-unasked.md).
 
 **Tests.** `TestAMachineSaysWhetherItHasHadAnyConnection` and `TestNoFaultOfTheTrackersMakesAMiss`. The scenario is `witness-firewall`.

@@ -83,7 +83,7 @@
 // proof does not cover.
 //
 // Each swarm's record names the free downloaders that owe a piece of that torrent (package possession), and the planner
-// asks exactly those. If the budget falls short, a secret draw by their unproved bytes decides. Outside storms a member's
+// asks exactly those. If the budget falls short, a secret draw by the credit at stake decides. Outside storms a member's
 // first three requests go before any trial in that swarm. In a storm, tours also ask those that upload.
 //
 // A storm's fastest members leave before they would unchoke a witness. So while it is choked, a tour takes one of the

@@ -29,6 +29,8 @@ type freeSite struct {
 	addr     netip.AddrPort
 	run      byte
 	gone     bool
+	// refused is set while the downloader's announces are only counted.
+	refused bool
 	// serves is set if the downloader sends witnesses good pieces.
 	serves bool
 	// answer, if set, changes a report, or loses it by returning false.
@@ -56,6 +58,7 @@ func newFreeSite(t *testing.T, newcomer bool) *freeSite {
 		case a.Member == freeSeeder:
 			a.Uploaded = s.up
 		default:
+			a.CountOnly = s.refused
 			if a.PeerID[0], a.Addr, a.Downloaded, a.Left = s.run, s.addr, s.down, s.left; s.gone {
 				a.Event = model.EventStopped
 			}
@@ -238,6 +241,29 @@ func TestADownloaderCannotChooseToBeLeftUnasked(t *testing.T) {
 			s.play(1)
 			s.left = freeSize
 		}, freeSize},
+		"its peer is refused for a while": {func(s *freeSite) {
+			s.refused = true
+			s.fetch(freeSize)
+			s.play(roundsPerInterval + 1)
+			s.refused, s.answer = false, func(*model.WitnessReport) bool { return false } // it is gone between two rounds
+			s.play(1)
+			s.gone = true
+		}, freeSize},
+		"it shows an address within reach only as it leaves": {func(s *freeSite) {
+			s.moveToIPv6()
+			s.fetch(freeSize)
+			s.play(roundsPerInterval + 1)
+			s.addr, s.answer = addrOf(freeDownloader), func(*model.WitnessReport) bool { return false }
+			s.play(1)
+			s.gone = true
+		}, freeSize},
+		"its own machine makes up a piece, and is revoked": {func(s *freeSite) {
+			s.serves = true
+			s.fetch(freeSize)
+			s.play(2)
+			s.gone = true
+			s.revoke(s.checkedBy)
+		}, 0},
 		"it is passed over with a little, and then reports the rest": {func(s *freeSite) {
 			s.answer = func(*model.WitnessReport) bool { return false }
 			s.fetch(8 * pieceLength)
@@ -254,6 +280,40 @@ func TestADownloaderCannotChooseToBeLeftUnasked(t *testing.T) {
 			s.intervals(16)
 			s.want(false, c.missed)
 		})
+	}
+}
+
+func TestAMemberThatRestartsItsClientWhileWitnessesAreAwayIsOnlyUnasked(t *testing.T) {
+	s := newFreeSite(t, false)
+	s.hosts, s.answer = nil, func(*model.WitnessReport) bool { return false }
+	s.intervals(2)
+	s.fetch(freeSize)
+	s.play(1)
+	s.gone = true
+	s.play(1)
+	s.run, s.gone, s.down = s.run+1, false, 0
+	s.intervals(16)
+	s.want(true, 0)
+}
+
+func TestAnotherAuditDeniesTheChanceToAskOnlyIfTheBytesCameUnderIt(t *testing.T) {
+	for bytesFirst, missed := range map[bool]int64{true: 0, false: freeSize} {
+		s := newFreeSite(t, false)
+		s.hosts, s.answer = nil, func(*model.WitnessReport) bool { return false }
+		if s.intervals(2); bytesFirst {
+			s.fetch(freeSize)
+			s.play(1)
+		}
+		call := torrent.Assignments{{
+			ID: 1, Kind: model.AuditClosed, InfoHash: freeHash, Member: freeDownloader, Host: 1, Witness: "w1", ShownPercent: 50,
+			Period: model.Period{FromMs: s.nowMs + 1, ToMs: s.nowMs + 10*intervalMs},
+		}}
+		_, err := torrent.Assign.Call(s, layout.TorrentGroup(freeHash), &call)
+		if s.must(err); !bytesFirst {
+			s.fetch(freeSize)
+		}
+		s.intervals(16)
+		s.want(bytesFirst, missed)
 	}
 }
 

@@ -77,12 +77,18 @@ func (b *Book) Fail(member model.MemberID, host model.HostID, pending Pending, n
 	}
 }
 
-// Exclude notes a time in which a member could not be asked, so that no unsealed claim takes it for a chance.
-func (b *Book) Exclude(member model.MemberID, during model.Period, nowMs int64) {
-	r := b.records[member]
-	r.stops = model.Period{FromMs: min(cmp.Or(r.stops.FromMs, during.FromMs), during.FromMs), ToMs: max(r.stops.ToMs, during.ToMs)}
-	r.atMs = max(r.atMs, nowMs)
+// Exclude notes a time in which a member could not be asked, so that no seal takes it for a chance.
+func (b *Book) Exclude(member model.MemberID, during model.Period, policy *model.Policy) {
+	r, found := b.records[member]
+	if r.obstacles.add(during, policy.IntervalMs); !found {
+		r.atMs = during.ToMs
+	}
 	b.put(member, &r)
+}
+
+// RoseSince reports whether a member has reported free bytes at or after a time.
+func (b *Book) RoseSince(member model.MemberID, pending Pending, atMs int64) bool {
+	return max(b.records[member].sinceMs, pending[member].toMs) >= max(1, atMs)
 }
 
 // Pending has each member's free bytes in claims that are not sealed yet.
@@ -114,6 +120,8 @@ type Debt struct {
 	Bytes, Failures int64
 	// Unasked is set if that is its outcome so far.
 	Unasked bool
+	// Copies is how many times Bytes the swarm's free downloads are in all.
+	Copies int64
 }
 
 // Code implements codec.Value.
@@ -122,28 +130,32 @@ func (d *Debt) Code(c *codec.Coder) {
 	codec.Int(c, &d.Bytes)
 	codec.Int(c, &d.Failures)
 	codec.Bool(c, &d.Unasked)
+	codec.Int(c, &d.Copies)
 }
 
-// Priority is a debt's place in a draw, given 64 random bits. Those that take the highest take each with a chance that
-// grows as its bytes do, and none with a chance of zero.
-func (d *Debt) Priority(random uint64) int64 {
+// Priority is the place in a draw of so many bytes, given 64 random bits. Those that take the highest take each with a
+// chance that grows as its bytes do, and none with a chance of zero.
+func Priority(bytes int64, random uint64) int64 {
 	const lots = 1 << 16
-	return model.Scale(d.Bytes, lots, int64(1+random%lots))
+	return model.Scale(bytes, lots, int64(1+random%lots))
 }
 
 // Owing returns, in order of member, the downloads of which a piece could prove more. leftOf returns what a member
-// lacks, if it is in the swarm.
-func (b *Book) Owing(pending Pending, shape model.Shape, leftOf func(model.MemberID) (left int64, present bool)) (debts []Debt) {
+// lacks, if a witness can be sent to it. The others are unaskable, if a chance to ask could still count in their favour.
+func (b *Book) Owing(pending Pending, shape model.Shape, leftOf func(model.MemberID) (left int64, ok bool)) (debts []Debt, unaskable []model.MemberID) {
+	var swarmBytes int64
 	consider := func(member model.MemberID, r record) {
 		more, rises := pending[member]
 		if r = r.plus(more.download, shape).expected(shape); rises {
-			r.dormant = false
+			r.dormant, r.changed = false, true
 		}
-		if !r.mayBeAsked() || r.unproved() == 0 {
+		if swarmBytes = model.Add(swarmBytes, r.bytes); !r.mayBeAsked() || r.unproved() == 0 {
 			return
 		}
-		if left, present := leftOf(member); present && r.provable(left, shape) > r.vouched() {
-			debts = append(debts, Debt{member, r.unproved(), r.failures, r.told == evidence.ProofUnasked && !rises})
+		if left, ok := leftOf(member); ok && r.provable(left, shape) > r.vouched() {
+			debts = append(debts, Debt{Member: member, Bytes: r.unproved(), Failures: r.failures, Unasked: r.told == evidence.ProofUnasked && !rises})
+		} else if r.mayOffer() {
+			unaskable = append(unaskable, member)
 		}
 	}
 	for member, r := range b.records {
@@ -154,8 +166,12 @@ func (b *Book) Owing(pending Pending, shape model.Shape, leftOf func(model.Membe
 			consider(member, record{})
 		}
 	}
+	for i := range debts {
+		debts[i].Copies = swarmBytes / debts[i].Bytes
+	}
 	slices.SortFunc(debts, func(a, b Debt) int { return cmp.Compare(a.Member, b.Member) })
-	return debts
+	slices.Sort(unaskable)
+	return debts, unaskable
 }
 
 // AsksAnyone reports whether Owing may name somebody although nothing is pending.

@@ -11,7 +11,9 @@
 //   - Only a good piece lowers the unproved bytes, and a member is named for as long as one could.
 //
 // A member gave a chance if it stayed for an interval after it announced enough of the torrent for a piece to prove the
-// bytes. The swarm's claims enter as their window is sealed, when that is known, so only a stopped touches a record.
+// bytes, with no obstacle in that time: a stop, a request for less, or a round in which Owing found it unaskable. So whatever
+// keeps the planner from a member also denies it the chance. The swarm's claims enter as their window is sealed, when
+// that is known, so of the announces only a stopped touches a record.
 //
 // See journal/proof-records.md.
 package possession

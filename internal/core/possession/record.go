@@ -65,9 +65,9 @@ type record struct {
 	// offered is the most that a piece would have vouched for at a time when the member could be asked. It is at most twice
 	// the bytes of that time, since those were its weight in the planner's draw.
 	offered int64
-	// stops spans the times in which it could not be asked since its last sealed claim, or is zero.
-	stops model.Period
-	// beyondReach is set if no witness could have been sent to it when its bytes last rose.
+	// obstacles are the times since the last sealed window in which it could not be asked.
+	obstacles obstacles
+	// beyondReach is set if no witness could have been sent to it when that was last looked at, or if only a revoked one was.
 	beyondReach bool
 	// failures counts the requests that sound machines made in vain. failedBy made the latest, at failedAtMs and for failedBytes.
 	failures, failedAtMs, failedBytes int64
@@ -84,8 +84,8 @@ type record struct {
 }
 
 func (r *record) Code(c *codec.Coder) {
-	whole, failed, stopped := r.proof.best == all, r.failures > 0, r.stops.ToMs != 0
-	codec.Flags(c, &whole, &failed, &stopped, &r.proof.inStorm, &r.beyondReach, &r.failedByOthers, &r.changed, &r.dormant)
+	whole, failed, obstructed := r.proof.best == all, r.failures > 0, r.obstacles.any()
+	codec.Flags(c, &whole, &failed, &obstructed, &r.proof.inStorm, &r.beyondReach, &r.failedByOthers, &r.changed, &r.dormant)
 	codec.Int(c, &r.bytes)
 	codec.Near(c, &r.fell, r.bytes)
 	if !whole {
@@ -100,8 +100,8 @@ func (r *record) Code(c *codec.Coder) {
 	codec.Int(c, &r.atMs)
 	codec.Near(c, &r.sinceMs, r.atMs)
 	codec.Uint(c, &r.told)
-	if stopped {
-		r.stops.Code(c)
+	if obstructed {
+		r.obstacles.Code(c)
 	}
 	if failed {
 		codec.Int(c, &r.failures)
@@ -157,14 +157,21 @@ func (r *record) mayBeAsked() bool {
 	return !r.proof.inStorm && max(r.bytes, r.fell) > r.vouched() && r.failures < failuresMax && !r.dormant
 }
 
+// mayOffer reports whether a further chance to ask would change its outcome.
+func (r *record) mayOffer() bool {
+	return r.mayBeAsked() && r.failures == 0 && r.offered < max(r.bytes, r.fell) && (r.changed || r.told == evidence.ProofAwaited)
+}
+
 func (r *record) forgetFailures() {
 	r.failures, r.failedAtMs, r.failedBytes, r.failedBy, r.failedByOthers = 0, 0, 0, 0, false
 }
 
-// void takes back the word of revoked machines. The member had done its part, so the bytes count as offered.
+// void takes back the word of revoked machines. The member may have done its part, so the bytes are no miss. The machine
+// may have been its own, so they back nothing until it has given another chance.
 func (r *record) void(policy *model.Policy, nowMs int64) {
 	if r.proof.host != 0 && policy.Revokes(r.proof.host) {
-		r.offered = max(r.offered, r.bytes-r.unproved())
+		r.offered, r.beyondReach = 0, true
+		r.obstacles = obstacles{{ToMs: max(nowMs, r.obstacles[0].ToMs, r.obstacles[1].ToMs)}}
 		r.proof, r.sinceMs, r.atMs, r.changed = proof{}, nowMs, max(r.atMs, nowMs), true
 	}
 	if r.failures > 0 && !r.failedByOthers && policy.Revokes(r.failedBy) {

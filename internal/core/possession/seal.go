@@ -12,6 +12,8 @@ import (
 // Window is one that is being sealed.
 type Window struct {
 	model.Period
+	// NowMs is when.
+	NowMs  int64
 	Policy *model.Policy
 	Shape  model.Shape
 	// Claims are its own, and Later those after it. Either may be empty if none downloads for free.
@@ -28,9 +30,11 @@ type Window struct {
 
 // Stay is what a swarm knows of a member's presence.
 type Stay struct {
-	// Lasted is set if a peer was there throughout, and Left is what that has last said it lacks.
+	// Lasted is set if a peer within reach was there throughout, and Left is what that has last said it lacks.
 	Lasted bool
 	Left   int64
+	// Gone is set if that peer has stopped since. It may have done so before, and only repeated that.
+	Gone bool
 	// BeyondReach is set if no witness machine has an address of the same family as any of the member's.
 	BeyondReach bool
 }
@@ -49,14 +53,15 @@ func (b *Book) Seal(w *Window) (proofs []evidence.FreeProof) {
 		b.put(member, &r)
 	}
 	for member, r := range b.records {
-		r.void(w.Policy, w.ToMs)
+		r.void(w.Policy, w.NowMs)
+		if _, moved := retreated[member]; !moved && r.mayOffer() {
+			w.offer(member, &r, nil)
+		}
 		if proof := w.decide(member, r, later[member]); r.changed || proof.Outcome != r.told || proof.Outcome == evidence.ProofAwaited && proof.DueMs <= w.ToMs {
 			r.told, r.changed = proof.Outcome, false
 			proofs = append(proofs, proof)
 		}
-		if r.stops.ToMs <= w.ToMs {
-			r.stops = model.Period{}
-		}
+		r.obstacles.forgetBefore(w.ToMs)
 		if b.records[member] = r; r == (record{atMs: r.atMs}) {
 			delete(b.records, member)
 		}
@@ -65,17 +70,15 @@ func (b *Book) Seal(w *Window) (proofs []evidence.FreeProof) {
 	return proofs
 }
 
-// retreated returns the free downloaders whose left has risen again. One that shows
+// retreated says of each member with unsealed free bytes whether its left has risen again. One that shows
 // its data only for a moment gives no chance to ask.
 func (w *Window) retreated() map[model.MemberID]bool {
 	left, rose := map[model.MemberID]int64{}, map[model.MemberID]bool{}
 	for _, claims := range [...]iter.Seq[*evidence.Claim]{w.Claims, w.Later} {
 		for claim := range claims {
 			last, followed := left[claim.Member]
-			if followed && max(claim.LeftBefore, claim.LeftAfter)-last > w.Shape.PieceLength {
-				rose[claim.Member] = true
-			}
 			if followed || freePart(claim).any() {
+				rose[claim.Member] = rose[claim.Member] || followed && max(claim.LeftBefore, claim.LeftAfter)-last > w.Shape.PieceLength
 				left[claim.Member] = claim.LeftAfter
 			}
 		}
@@ -87,13 +90,27 @@ func (b *Book) enter(claim *evidence.Claim, more download, retreated bool, w *Wi
 	r := b.records[claim.Member]
 	r.rise(more, claim.ToMs, w.Shape)
 	if owed := r.expected(w.Shape); owed.unproved() > 0 {
-		chance := model.Period{FromMs: claim.ToMs, ToMs: claim.ToMs + w.Policy.IntervalMs}
-		stay, stopped := w.StayOf(claim.Member, chance), r.stops.ToMs >= chance.FromMs && r.stops.FromMs < chance.ToMs
-		if r.beyondReach = w.Deleted || stay.BeyondReach; stay.Lasted && !stopped && !retreated && !r.beyondReach {
-			r.offered = max(r.offered, min(r.provable(max(claim.LeftAfter, stay.Left), w.Shape), model.ProvedBytes(owed.bytes)))
+		if r.beyondReach = w.Deleted || w.StayOf(claim.Member, claim.Period).BeyondReach; !retreated {
+			w.offer(claim.Member, &r, claim)
 		}
 	}
 	b.put(claim.Member, &r)
+}
+
+// offer looks for a chance to ask after a claim or, without one, after the window's start. Only the time
+// straight after a claim is known to have no earlier stop, so any other takes a peer that is still there.
+func (w *Window) offer(member model.MemberID, r *record, claim *evidence.Claim) {
+	fromMs, left := w.FromMs, int64(0)
+	if claim != nil {
+		fromMs, left = claim.ToMs, claim.LeftAfter
+	}
+	chance := r.obstacles.firstChance(fromMs, w.Policy.IntervalMs)
+	if w.Deleted || chance.ToMs > w.NowMs {
+		return
+	}
+	if stay := w.StayOf(member, chance); stay.Lasted && (!stay.Gone || claim != nil && chance.FromMs == fromMs) {
+		r.offered = max(r.offered, min(r.provable(max(left, stay.Left), w.Shape), model.ProvedBytes(r.expected(w.Shape).bytes)))
+	}
 }
 
 // rise adds bytes that were reported at a time.

@@ -67,6 +67,7 @@ type (
 	Storm                 = watch.Storm
 	Families              = watch.Families
 	Debtor                = watch.Debtor
+	Unaskable             = watch.Unaskable
 	SpendReply            = watch.SpendReply
 	SurveyReply           = watch.SurveyReply
 	SurveyRequest         = watch.SurveyRequest

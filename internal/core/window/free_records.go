@@ -1,9 +1,7 @@
 package window
 
 import (
-	"cmp"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -14,9 +12,56 @@ import (
 
 // This file joins the swarm's claims, audits and reports to its records of free downloads, from feature level 7.
 
-// Owing returns those whom a witness should ask for a piece. leftOf is as for possession.Book.Owing.
-func (b *Buffer) Owing(shape model.Shape, leftOf func(model.MemberID) (int64, bool)) []possession.Debt {
-	return b.proofs.Owing(possession.PendingIn(b.freeClaimsIn(0, b.claims.len())), shape, leftOf)
+// Owing is possession.Book.Owing. A member is unaskable also while it is occupied.
+func (b *Buffer) Owing(shape model.Shape, leftOf func(model.MemberID) (int64, bool)) (debts []possession.Debt, unaskable []model.MemberID) {
+	pending := b.pendingFree()
+	if len(pending)+b.proofs.Len() == 0 {
+		return nil, nil
+	}
+	occupied := b.occupied(pending)
+	return b.proofs.Owing(pending, shape, func(member model.MemberID) (int64, bool) {
+		if _, found := occupied[member]; found {
+			return 0, false
+		}
+		return leftOf(member)
+	})
+}
+
+func (q *windowQueue) pendingFree() possession.Pending {
+	return possession.PendingIn(q.freeClaimsIn(0, q.claims.len()))
+}
+
+// occupied returns the members that have reported free bytes under an audit that is still open, and when that began. They
+// can get no request meanwhile. An audit that came after the bytes was the planner's choice, and one that is still asking
+// for a piece is a request.
+func (b *Buffer) occupied(pending possession.Pending) map[model.MemberID]int64 {
+	occupied := map[model.MemberID]int64{}
+	note := func(a *model.Assignment) {
+		if b.proofs.RoseSince(a.Member, pending, a.FromMs) {
+			occupied[a.Member] = a.FromMs
+		}
+	}
+	for _, s := range b.subjects {
+		if s.trial != nil {
+			note(&s.trial.Assignment)
+		}
+	}
+	for i := range b.drawn {
+		note(&b.drawn[i].Assignment)
+	}
+	for _, a := range b.audits {
+		if asks := a.trial.Unanswered() && (a.Kind == model.AuditPossession || !b.witnessLeft(a)); !asks {
+			note(&a.Assignment)
+		}
+	}
+	return occupied
+}
+
+// NoteUnaskable enters those that Owing has called so at a time.
+func (b *Buffer) NoteUnaskable(members []model.MemberID, atMs int64, policy *model.Policy) {
+	for _, member := range members {
+		b.proofs.Exclude(member, model.Period{FromMs: atMs, ToMs: atMs}, policy)
+	}
 }
 
 // hasFreeProgress reports whether an unsealed claim would give its member a record.
@@ -56,21 +101,29 @@ func (q *windowQueue) freeClaimsIn(from, to int) iter.Seq[*evidence.Claim] {
 }
 
 // NoteStop follows a stopped of any of a member's peers. A seeder's makes no claim, and may be repeated to look like a stay.
-func (b *Buffer) NoteStop(member model.MemberID, nowMs int64) {
-	if b.hasFreeProgress() {
-		b.proofs.Exclude(member, model.Period{FromMs: nowMs, ToMs: nowMs}, nowMs)
+func (b *Buffer) NoteStop(member model.MemberID, nowMs int64, policy *model.Policy) {
+	if b.mayRecord(member) {
+		b.proofs.Exclude(member, model.Period{FromMs: nowMs, ToMs: nowMs}, policy)
 	}
 }
 
+// mayRecord reports whether a member has a record, or any unsealed claim may give it one.
+func (b *Buffer) mayRecord(member model.MemberID) bool {
+	return b.proofs.Has(member) || b.hasFreeProgress()
+}
+
 // recordPieces enters a report's good pieces. request is its session's audit, or nil, which has yet to observe it.
-// A piece is kept if its member has a record, or if any unsealed claim may give it one.
 func (b *Buffer) recordPieces(observations []evidence.Observation, request *audit, inStorm bool, nowMs int64, policy *model.Policy) {
 	for i := range observations {
 		e := &observations[i]
-		if !e.ProvesPiece() || policy.Revokes(e.Host) || !b.proofs.Has(e.Member) && !b.hasFreeProgress() {
+		if !e.ProvesPiece() || policy.Revokes(e.Host) || !b.mayRecord(e.Member) {
 			continue
 		}
-		asked := request != nil && request.Kind == model.AuditPossession && request.Member == e.Member && request.trial.Verified == 0
+		answers := request != nil && request.Member == e.Member && request.trial.Verified == 0
+		if answers && e.PartBytes != 0 { // its member chose how long to keep a request for more waiting
+			b.proofs.Exclude(e.Member, model.Period{FromMs: request.FromMs, ToMs: nowMs}, policy)
+		}
+		asked := answers && request.Kind == model.AuditPossession
 		b.proofs.Prove(possession.Piece{Member: e.Member, Host: e.Host, PartBytes: e.PartBytes, Asked: asked, InStorm: inStorm}, nowMs)
 	}
 }
@@ -104,45 +157,14 @@ func (b *Buffer) SealProofs(d *Draft, stayOf func(model.MemberID, model.Period) 
 	if b.proofs.Len() == 0 && (!d.Audited || !b.hasFreeProgress()) {
 		return
 	}
-	occupied := b.occupiedSeeders(d)
-	freeToAsk := func(member model.MemberID, during model.Period) possession.Stay {
-		stay, busy := stayOf(member, during), occupied[member]
-		stay.Lasted = stay.Lasted && (busy.FromMs >= during.FromMs || busy.ToMs < during.ToMs-during.LengthMs()/2)
-		return stay
+	for member, sinceMs := range b.occupied(b.pendingFree()) { // a backtest has no planner to say so
+		b.proofs.Exclude(member, model.Period{FromMs: sinceMs, ToMs: clock.NowMs}, &d.Policy)
 	}
 	d.FreeProofs = b.proofs.Seal(&possession.Window{
-		Period: d.Window, Policy: &d.Policy, Shape: model.Shape{Size: d.Size, PieceLength: d.PieceLength},
+		Period: d.Window, NowMs: clock.NowMs, Policy: &d.Policy, Shape: model.Shape{Size: d.Size, PieceLength: d.PieceLength},
 		Claims: b.freeClaimsIn(0, d.ownClaims), Later: b.freeClaimsIn(d.ownClaims, b.claims.len()),
-		Deleted: b.unauditable, StayOf: freeToAsk, AskedSince: b.askedSince, After: clock.After,
+		Deleted: b.unauditable, StayOf: stayOf, AskedSince: b.askedSince, After: clock.After,
 	})
-}
-
-// occupiedSeeders returns the times in which members could get no request, since an earlier audit awaited their
-// announce. One that reports a download just then, and falls silent, has chosen not to be asked.
-func (b *Buffer) occupiedSeeders(d *Draft) map[model.MemberID]model.Period {
-	occupied := map[model.MemberID]model.Period{}
-	for _, t := range slices.Concat(d.Trials, d.laterTrials) {
-		if t.Kind == model.AuditTrial || t.Kind == model.AuditIsolation {
-			occupied[t.Member] = model.Period{FromMs: cmp.Or(occupied[t.Member].FromMs, t.FromMs), ToMs: t.ToMs}
-		}
-	}
-	open := func(a *model.Assignment) {
-		occupied[a.Member] = model.Period{FromMs: cmp.Or(occupied[a.Member].FromMs, a.FromMs), ToMs: math.MaxInt64}
-	}
-	for _, s := range b.subjects {
-		if s.trial != nil {
-			open(&s.trial.Assignment)
-		}
-	}
-	for i := range b.drawn {
-		open(&b.drawn[i].Assignment)
-	}
-	for _, a := range b.audits {
-		if (a.Kind != model.AuditPossession || a.trial.Verified > 0) && a.trial.ToMs == 0 && b.witnessLeft(a) {
-			open(&a.Assignment)
-		}
-	}
-	return occupied
 }
 
 // askedSince returns when a member's open request for a piece was made, unless its witness is done or was given up.

@@ -36,9 +36,6 @@ func TestMembersThatReallySeedCannotInventFreeDownloads(t *testing.T) {
 				scenario.Members = 1000 // since only one in fifty cheats
 			}
 			runs := []*Run{c.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})}
-			for seed := uint64(2); seed <= 4 && name == "ring-known"; seed++ { // how many of a ring make three misses depends on its few raids
-				runs = append(runs, floor{fakeCreditedMax: 100}.check(t, Job{Scenario: scenario, Seed: seed, Audits: true}))
-			}
 			honest, liars := honestOf(runs), liarsOf(runs)
 			if honest.suspect+honest.concerns+liars.convicted > 0 || 100*float64(liars.concerns) < c.shownPercent*float64(liars.members) {
 				t.Errorf("of the honest members %d are suspect and %d have a concern; of %d cheats %d are convicted and %d have one",
@@ -90,15 +87,7 @@ func TestTheTrackersOwnFaultsNeitherShortHonestMembersNorPayInventions(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			scenario, err := simulate.Find(name)
-			if err != nil {
-				t.Fatal(err)
-			}
-			scenario.Members, scenario.DurationMs = 400, 2*model.DayMs
-			runs, err := NewSuite(Seeds{First: 1, Count: 3}.Jobs(Job{Scenario: scenario, Audits: true})).Run(t.Context(), 1)
-			if err != nil {
-				t.Fatal(err)
-			}
+			runs := unaskedRuns(t, name, 3)
 			honest, liars := honestOf(runs), liarsOf(runs)
 			if t.Logf("honest bytes %v, fake bytes %v", honest.real, liars.fake); honest.convicted+honest.suspect > 0 ||
 				honest.real.percent() < limits.honestCredited || liars.fake.percent() > limits.fakeCreditedMax {
@@ -108,19 +97,34 @@ func TestTheTrackersOwnFaultsNeitherShortHonestMembersNorPayInventions(t *testin
 	}
 }
 
-// Its members are the twins of the honest ones that nobody asked, until their first miss.
-func TestKnownBugInventionsThatNobodyAsksAboutArePaid(t *testing.T) {
+// Believing every unasked member's own upload pays these rings about a tenth, and over half in some communities.
+func TestARingGainsLittleWhileNobodyAsksIt(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	scenario, err := simulate.Find("spent-budget+ring-known")
+	for _, name := range []string{"spent-budget+ring-known", "witness-firewall+ring-known"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runs := unaskedRuns(t, name, 6)
+			if paid := liarsOf(runs).fake.percent(); paid > 10 {
+				t.Errorf("%.1f%% of the fake bytes are paid", paid)
+			}
+			for _, run := range runs {
+				floor{fakeCreditedMax: 20}.checkRun(t, run)
+			}
+		})
+	}
+}
+
+func unaskedRuns(t *testing.T, name string, seeds uint64) []*Run {
+	t.Helper()
+	scenario, err := simulate.Find(name)
 	if err != nil {
 		t.Fatal(err)
 	}
 	scenario.Members, scenario.DurationMs = 400, 2*model.DayMs
-	runs, err := NewSuite(Seeds{First: 1, Count: 6}.Jobs(Job{Scenario: scenario, Audits: true})).Run(t.Context(), 1)
+	runs, err := NewSuite(Seeds{First: 1, Count: seeds}.Jobs(Job{Scenario: scenario, Audits: true})).Run(t.Context(), 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	paid := liarsOf(runs).fake.percent()
-	knownbug.Expect(t, paid, knownbug.Bound[float64]{Right: 10, Worst: 50}, "%.1f%% of the fake bytes are paid", paid)
+	return runs
 }

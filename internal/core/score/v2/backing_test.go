@@ -5,7 +5,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // askForPiece sends a witness to a member for one piece, just after a download.
@@ -278,8 +277,8 @@ func TestADownloadThatIsReportedUnderAnotherAuditIsNotUnasked(t *testing.T) {
 	s.wantCredit(cheat, 0, 3) // the slack of the real download
 }
 
-// Its request ends with its next announce, so at the seal nothing shows that no second could be made meanwhile.
-func TestKnownBugAnInventorThatAnswersAnEarlyRequestIsUnasked(t *testing.T) {
+// Its request ends with its next announce, so no audit is open at the seal to show that no second could be made meanwhile.
+func TestAnInventorThatAnswersAnEarlyRequestIsNotUnasked(t *testing.T) {
 	s := newSite(t)
 	sw := s.swarm(gB, true)
 	sw.upload(cheat, 0, gB)
@@ -287,6 +286,5 @@ func TestKnownBugAnInventorThatAnswersAnEarlyRequestIsUnasked(t *testing.T) {
 	sw.askForPiece(2, leecher).report(true, sent(leecher, 16*mB, 0))
 	c.announce(53*minute, model.EventStopped, 0, gB, 0)
 	s.play()
-	r := s.results[cheat]
-	knownbug.ExpectUnsized(t, r.Credited < gB/2, "%d of %d invented bytes are paid", r.Credited, r.Claimed)
+	s.wantCredit(cheat, 0, 4) // what its piece proves
 }

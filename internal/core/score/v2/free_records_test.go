@@ -39,7 +39,7 @@ func (h *history) score(t *testing.T, in *evidence.Inputs) evidence.Result {
 		}
 	}
 	in.FreeProofs = h.book.Seal(&possession.Window{
-		Period: in.Window, Policy: &in.Policy, Shape: model.Shape{Size: in.Size, PieceLength: in.PieceLength}, Claims: each(in.Claims), Later: each(in.Later),
+		Period: in.Window, NowMs: in.Window.ToMs + in.Policy.DueAfterMs(), Policy: &in.Policy, Shape: model.Shape{Size: in.Size, PieceLength: in.PieceLength}, Claims: each(in.Claims), Later: each(in.Later),
 		StayOf:     func(model.MemberID, model.Period) possession.Stay { return possession.Stay{Lasted: h.stays} },
 		AskedSince: func(model.MemberID) int64 { return 0 },
 		After:      func(atMs, servedMs int64) int64 { return atMs + servedMs },

@@ -47,6 +47,8 @@ type freeCopy struct {
 	outcome evidence.ProofOutcome
 	unasked int64
 	inCrowd bool
+	// uploaded is what its member has claimed in the swarm since.
+	uploaded int64
 
 	foreseen int64 // what later windows will enter, as of this one
 }
@@ -55,7 +57,7 @@ func (f *freeCopy) Code(c *codec.Coder) {
 	f.Member.Code(c)
 	codec.Int(c, &f.bytes)
 	whole := f.vouched == math.MaxInt64
-	open := f.outcome != evidence.ProofGiven || f.unasked != 0
+	open := f.outcome != evidence.ProofGiven || f.unasked != 0 || f.uploaded != 0
 	if codec.Flags(c, &whole, &f.inStorm, &f.leftStorm, &f.believed, &f.inCrowd, &open); !whole {
 		codec.Int(c, &f.vouched)
 	} else if c.Decoding() {
@@ -69,6 +71,7 @@ func (f *freeCopy) Code(c *codec.Coder) {
 	if open {
 		codec.Uint(c, &f.outcome)
 		codec.Int(c, &f.unasked)
+		codec.Int(c, &f.uploaded)
 	}
 }
 
@@ -116,8 +119,7 @@ func (s *scorer) followFreeCopies(b *windowEvents) {
 	}
 	tell := s.tellOutcome
 	if s.recorded {
-		s.enterFreeCopies(b)
-		s.readFreeProofs()
+		s.followUnasked(b)
 	} else {
 		s.inferFreeProofs(b)
 		tell = s.tellRecord
@@ -250,7 +252,9 @@ func (s *scorer) trustInOwnPiece(prior *evidence.Prior) trust {
 }
 
 // lacksOwnProof reports whether an uploader got the torrent by a free download that is neither proved nor forgiven.
-func (s *scorer) lacksOwnProof(e *entry) bool { return s.trustInOwnPiece(e.prior) != trustProved }
+func (s *scorer) lacksOwnProof(e *entry) bool {
+	return s.trustInOwnPiece(e.prior) != trustProved || s.ownUploadAwaitsPiece(e.prior)
+}
 
 // beyondUnproved returns the most that downloads may back of an account for now. An invented download comes with as much
 // invented upload, which would pass in the slack and the timing error of a busy swarm. So that much waits, whatever the gap.

@@ -24,25 +24,47 @@ func (d *Debtor) Code(c *codec.Coder) {
 	d.Debt.Code(c)
 }
 
-// debtors returns those that can be audited now. Of a crowd it draws some by their unproved bytes, and by a secret seed.
-func (s *Watch) debtors(sw *swarms.Swarm, seed uint64) (debtors []Debtor) {
-	debts := sw.Buffer.Owing(model.Shape{Size: sw.Size, PieceLength: sw.PieceLength}, func(member model.MemberID) (int64, bool) {
-		if sw.LatestPeer(member) == nil {
-			return 0, false
-		}
-		return s.leastLeft(sw, member), true
+// Unaskable lists the members of a swarm that owed a piece at a time, and to which no witness could be sent.
+type Unaskable struct {
+	InfoHash model.InfoHash
+	AtMs     int64
+	Members  []model.MemberID
+}
+
+// Code implements codec.Value.
+func (u *Unaskable) Code(c *codec.Coder) {
+	u.InfoHash.Code(c)
+	codec.Int(c, &u.AtMs)
+	codec.Slice(c, &u.Members)
+}
+
+// surveyDebts adds those that can be asked now, and those that cannot. Of a crowd it draws some by their unproved bytes, and by a secret seed.
+func (s *Watch) surveyDebts(sw *swarms.Swarm, seed uint64, reply *SurveyReply) {
+	debts, unaskable := sw.Buffer.Owing(model.Shape{Size: sw.Size, PieceLength: sw.PieceLength}, func(member model.MemberID) (int64, bool) {
+		p := s.auditedPeer(sw, member)
+		return s.leastLeft(sw, member), p != nil && s.isHeard(p) && s.isWithinReach(sw, p)
 	})
-	if len(debts) > freePerSwarmMax {
-		slices.SortStableFunc(debts, func(a, b possession.Debt) int {
-			return cmp.Compare(b.Priority(model.Mix(seed^uint64(b.Member))), a.Priority(model.Mix(seed^uint64(a.Member))))
-		})
+	if len(unaskable) > 0 {
+		reply.Unaskable = append(reply.Unaskable, Unaskable{sw.Hash, s.Clock.NowMs, unaskable})
 	}
-	for i := 0; i < len(debts) && len(debtors) < freePerSwarmMax; i++ {
+	if len(debts) > freePerSwarmMax {
+		priority := func(d possession.Debt) int64 { return possession.Priority(d.Bytes, model.Mix(seed^uint64(d.Member))) }
+		slices.SortStableFunc(debts, func(a, b possession.Debt) int { return cmp.Compare(priority(b), priority(a)) })
+	}
+	for i, most := 0, len(reply.Debtors)+freePerSwarmMax; i < len(debts) && len(reply.Debtors) < most; i++ {
 		if candidate, ok := s.candidate(sw, debts[i].Member); ok && !candidate.Audited {
-			debtors = append(debtors, Debtor{candidate, debts[i]})
+			reply.Debtors = append(reply.Debtors, Debtor{candidate, debts[i]})
 		}
 	}
-	return debtors
+}
+
+func (s *Watch) isHeard(p *swarms.Peer) bool {
+	return p.HeardAtMs >= s.Clock.Ago(window.ListedMs(&s.Policy))
+}
+
+// isWithinReach reports whether some witness machine has an address of the same family as one of a peer's.
+func (s *Watch) isWithinReach(sw *swarms.Swarm, p *swarms.Peer) bool {
+	return s.hosts.lacks == Families{} || slices.ContainsFunc(sw.AppendAddrs(nil, p), s.hosts.lacks.leaveOut)
 }
 
 // StayOf implements that of possession.Window.
@@ -50,13 +72,15 @@ func (s *Watch) StayOf(sw *swarms.Swarm, member model.MemberID, during model.Per
 	stay := possession.Stay{BeyondReach: s.hosts.lacks != Families{}}
 	for i := sw.NewestOf(member); i != swarms.NoPeer; i = sw.At(i).Older {
 		p := sw.At(i)
-		if s.hosts.lacks != (Families{}) && !slices.ContainsFunc(sw.AppendAddrs(nil, p), s.hosts.lacks.leaveOut) {
+		if !s.isWithinReach(sw, p) {
 			continue
 		}
 		stay.BeyondReach = false
-		listed := p.Listed() && p.HeardAtMs >= s.Clock.Ago(window.ListedMs(&s.Policy))
-		if 1000*int64(p.Activity.StartedAtSec) <= during.FromMs && (listed || p.HeardAtMs >= during.ToMs) {
-			return possession.Stay{Lasted: true, Left: s.swarms.Counted(p).Left()}
+		listed := p.Listed() && s.isHeard(p)
+		if 1000*int64(p.Activity.StartedAtSec) <= during.FromMs && (listed || p.HeardAtMs >= during.ToMs && p.Flags&swarms.FlagCutOff == 0) {
+			if stay = (possession.Stay{Lasted: true, Left: s.swarms.Counted(p).Left(), Gone: !listed}); listed {
+				break
+			}
 		}
 	}
 	return stay

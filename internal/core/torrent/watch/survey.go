@@ -52,7 +52,7 @@ func (s *Watch) Survey(request *SurveyRequest) (SurveyReply, error) {
 			reply.NeedProof = append(reply.NeedProof, sw.Hash)
 		}
 		if recorded && len(reply.Debtors) < surveyFreeMax {
-			reply.Debtors = append(reply.Debtors, s.debtors(sw, request.Seed)...)
+			s.surveyDebts(sw, request.Seed, &reply)
 		}
 		if !recorded && len(reply.Free) < surveyFreeMax {
 			reply.Free = append(reply.Free, s.freeDownloaders(sw, random.Below(1<<30))...)
@@ -66,14 +66,17 @@ type AuditableTorrents struct {
 	With, Without []model.InfoHash
 	// Lacks has, from level 7, the families in which no witness machine of the fleet has an address.
 	Lacks Families
+	// Unaskable is what the round's survey of this shard said.
+	Unaskable []Unaskable
 }
 
 // Code implements codec.Value.
 func (t *AuditableTorrents) Code(c *codec.Coder) {
 	codec.Slice(c, &t.With)
 	codec.Slice(c, &t.Without)
-	if codec.Tail(c, t.Lacks != Families{}) {
+	if codec.Tail(c, t.Lacks != Families{} || len(t.Unaskable) > 0) {
 		t.Lacks.Code(c)
+		codec.Slice(c, &t.Unaskable)
 	}
 }
 
@@ -86,6 +89,11 @@ func (s *Watch) NoteWitnesses(_ fsm.Stamp, torrents *AuditableTorrents) (codec.E
 	for i, hash := range slices.Concat(torrents.With, torrents.Without) {
 		if sw := s.swarms.Changing(hash); sw != nil && sw.Buffer != nil {
 			sw.Buffer.NoteAuditable(i < len(torrents.With))
+		}
+	}
+	for _, u := range torrents.Unaskable {
+		if sw := s.swarms.Changing(u.InfoHash); sw != nil && sw.Buffer != nil {
+			sw.Buffer.NoteUnaskable(u.Members, u.AtMs, &s.Policy)
 		}
 	}
 	return codec.Empty{}, nil
@@ -257,7 +265,7 @@ func (s *Watch) candidate(sw *swarms.Swarm, member model.MemberID) (Candidate, b
 		return Candidate{}, false
 	}
 	audited := s.auditedPeer(sw, member)
-	if audited == nil || audited.HeardAtMs < s.Clock.Ago(window.ListedMs(&s.Policy)) {
+	if audited == nil || !s.isHeard(audited) {
 		return Candidate{}, false
 	}
 	counted := s.swarms.Counted(audited)

@@ -66,6 +66,8 @@ type SurveyReply struct {
 	Storms []Storm
 	// Debtors holds, from level 7, the members whose records call for a piece. Free then has only the first seeders of storms.
 	Debtors []Debtor
+	// Unaskable holds those that it would name too, if a witness could be sent to them.
+	Unaskable []Unaskable
 }
 
 // Code implements codec.Value.
@@ -78,12 +80,13 @@ func (r *SurveyReply) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Crowds)
 	codec.Slice(c, &r.Unprobed)
 	codec.Slice(c, &r.Untried)
-	if codec.Tail(c, len(r.NeedProof)+len(r.Debtors) > 0) {
+	if codec.Tail(c, len(r.NeedProof)+len(r.Debtors)+len(r.Unaskable) > 0) {
 		codec.Slice(c, &r.NeedProof)
 		codec.Slice(c, &r.Storms)
 	}
-	if codec.Tail(c, len(r.Debtors) > 0) {
+	if codec.Tail(c, len(r.Debtors)+len(r.Unaskable) > 0) {
 		codec.Slice(c, &r.Debtors)
+		codec.Slice(c, &r.Unaskable)
 	}
 }
 

@@ -165,7 +165,7 @@ func (s *Watch) Hear(sw *swarms.Swarm, self int32, a *model.Announce, heard wind
 		sw.Buffer.NoteProgress(a.Member, sw.Size-a.Left)
 	}
 	if heard.Stopped && sw.Buffer != nil && s.Policy.Follows(model.ProofRecords) && s.Audited() {
-		sw.Buffer.NoteStop(a.Member, s.Clock.NowMs)
+		sw.Buffer.NoteStop(a.Member, s.Clock.NowMs, &s.Policy)
 	}
 	if sw.Buffer == nil || !sw.Buffer.Tries(a.Member, s.Clock.NowMs) {
 		return reply
