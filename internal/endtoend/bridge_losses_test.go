@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
@@ -91,6 +92,27 @@ func TestUploadThatARestoreLostSwallowsNoneOnAnotherTorrent(t *testing.T) {
 		b.awaitMember(1, func(m api.Member) bool { return m.Awarded == 21000 })
 		b.await(uploaded, "21000")
 	})
+}
+
+// A client that had gone on with its first run, and reported 13,000 more than the backup has, would give the same transfer.
+func TestKnownBugUploadThatARestoreLostSwallowsNewUploadOnItsTorrent(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	bridge := b.moveIn()
+	b.command("policy", "set", "--enforcement", "observe")
+	const uploaded = "SELECT uploaded FROM users WHERE id = 1"
+	b.announce(peer{member: 1, hash: id20(1), event: "started"})
+	backup := b.backUp()
+	b.announce(peer{member: 1, hash: id20(1), uploaded: 12000, event: "stopped"})
+	b.await(uploaded, "12000")
+	b.restore(backup, bridge)
+	b.announce(peer{member: 1, hash: id20(1), run: 1, event: "started"})
+	b.announce(peer{member: 1, hash: id20(1), run: 1, uploaded: 13000})
+	b.awaitMember(1, func(m api.Member) bool { return m.Awarded == 13000 })
+	b.await("SELECT uploaded > 12000 FROM users WHERE id = 1", "1")
+	paid, err := b.rows(uploaded)
+	must(t, err)
+	knownbug.ExpectUnsized(t, paid == "25000", "the site has %s of 25000 bytes", paid)
 }
 
 func TestARestoreTakesNoPeersCountersBack(t *testing.T) {

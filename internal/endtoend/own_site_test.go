@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
@@ -208,4 +209,37 @@ func TestTheExampleSitePaysARowThatWasAwayAndForgetsWhatARestoreLost(t *testing.
 	run(t, "restore", backup, "--dir", dir, "--nodes", "1")
 	o.start(newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description), issued.Token)
 	o.await(shown, "[(0, 0)]")
+}
+
+func TestKnownBugTheExampleLetsLostUploadSwallowNewUploadOnAnyTorrent(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Options{Cluster: quick, Nodes: 1})
+	s, o := newSite(t, &cluster.Description), ownSite{t, filepath.Join(t.TempDir(), "site.db")}
+	issued, err := api.PutToken.Call(t.Context(), s.api, &api.SiteToken{NameRef: api.NameRef{Name: "site"}, Scopes: []string{"manage", "feed"}})
+	must(t, err)
+	_, err = api.ChangePolicy.Call(t.Context(), s.api, &api.PolicyChange{Enforcement: new(model.EnforceObserve)})
+	must(t, err)
+	s.register(1, id20(1), id20(2))
+	o.sql("CREATE TABLE users (id INTEGER PRIMARY KEY, passkey TEXT, enabled INTEGER, uploaded INTEGER, downloaded INTEGER)")
+	o.sql(fmt.Sprintf("INSERT INTO users VALUES (1, '%s', 1, 0, 0)", passkey(1)))
+	example, backup := o.start(s, issued.Token), filepath.Join(t.TempDir(), "backup.zip")
+	seed := func(torrent int, uploaded int64) {
+		s.announce(peer{member: 1, hash: id20(torrent), uploaded: uploaded})
+	}
+	seed(1, 0)
+	seed(2, 0)
+	run(t, "backup", "--api", s.Nodes[0].APIURL, "--token", s.Token, backup)
+	seed(1, 12000)
+	o.await("SELECT uploaded FROM users", "[(12000,)]")
+
+	example.kill()
+	cluster.Stop()
+	dir := filepath.Join(t.TempDir(), "restored")
+	run(t, "restore", backup, "--dir", dir, "--nodes", "1")
+	s = newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description)
+	o.start(s, issued.Token)
+	seed(2, 13000)
+	o.await("SELECT uploaded > 12000 FROM users", "[(1,)]")
+	paid := o.sql("SELECT uploaded FROM users")
+	knownbug.ExpectUnsized(t, paid == "[(25000,)]", "the site has %s of 25000 bytes", paid)
 }

@@ -12,6 +12,19 @@
 
 **Tests.** `TestUploadThatARestoreLostSwallowsNoneOnAnotherTorrent`.
 
+## What is still open
+
+New upload on the torrent whose upload was lost comes off that loss. The feed alone cannot mend that: a client that goes on with its run and one that stopped and began another give the same transfer, and only the second is new. These ways were weighed, and none was built.
+
+| way | why not |
+|---|---|
+| Take all for new if the site saw the pair's peers stop | A client that resumes with its counters is counted again from the backup's, and would be paid twice. |
+| Take all for new from three days after the restore | It comes after most of the upload that it is for. Held bytes that are released again would be paid twice. |
+| Take the rise between two of a peer's rows after the restore for new | It needs a table by peer, and the order of two streams that stop at different moments. It gives claims, and the site pays awards. |
+| Have the torrent shard mark the claim that spans the restore | This is the one that can be exact. The mark must pass through usage, verdicts and the totals by torrent, which changes three encodings. |
+
+The example would need the feed of transfers, a table by torrent and [the floor](L34-backup-from-before-the-move-counts-twice.md), without which the bridge's own fix could pay twice. In both cases the site has at least the restored cluster's total. `TestKnownBugUploadThatARestoreLostSwallowsNewUploadOnItsTorrent` and `TestKnownBugTheExampleLetsLostUploadSwallowNewUploadOnAnyTorrent` show them.
+
 ## L32: this fix paid twice after an older dump
 
 **Found by** the tester of the bridges' fixes, on all three sites.
