@@ -77,9 +77,10 @@ groups:
         annotations: {summary: 'The replicas of a shard hold different states. "lanternhold cluster status" names the node.'}
 
       - alert: LanternholdDiskFull
-        expr: lanternhold_cluster_disk_full == 1
+        # Writes fail only some time after the last free byte, since the log has room set aside.
+        expr: lanternhold_cluster_disk_full == 1 or lanternhold_cluster_disk_free_bytes < 128 * 2^20
         labels: {severity: page}
-        annotations: {summary: '{{ $labels.instance }} has a full disk, and holds no current copy until it has room.'}
+        annotations: {summary: '{{ $labels.instance }} has a full disk. Once a write fails, it holds no current copy until it has room.'}
 
       - alert: LanternholdNodeSick
         expr: max by (node, symptom) (lanternhold_cluster_sick_node) == 1

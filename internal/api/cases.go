@@ -304,16 +304,17 @@ func (s *Service) concerns(id model.MemberID) (ledger.Concerns, error) {
 // Dossier is a member's totals and the case against it.
 type Dossier struct {
 	Totals
-	Withheld int64            `json:"withheld" help:"Bytes held after their verdict, or forfeited, and not paid for since."`
-	Reason   string           `json:"reason"`
-	Evidence judge.Evidence   `json:"evidence"`
-	Partners []model.MemberID `json:"partners" help:"Members whom the same gaps have followed."`
-	Seen     string           `json:"seen" help:"Give this with a decision, so that it is refused if the member has changed since."`
-	Concerns []ledger.Concern `json:"concerns,omitempty" help:"What staff are asked to look at. They change neither standing nor credit."`
+	Withheld  int64            `json:"withheld" help:"Bytes held after their verdict, or forfeited, and not paid for since."`
+	Reason    string           `json:"reason"`
+	Evidence  judge.Evidence   `json:"evidence"`
+	Partners  []model.MemberID `json:"partners" help:"Members whom the same gaps have followed."`
+	Seen      string           `json:"seen" help:"Give this with a decision, so that it is refused if the member has changed since."`
+	Concerns  []ledger.Concern `json:"concerns,omitempty" help:"What staff are asked to look at. They change neither standing nor credit."`
+	Estimated bool             `json:"estimated" help:"Whether any evidence stands behind backed_ratio."`
 }
 
 func dossierOf(a *ledger.Party, policy *model.Policy) Dossier {
-	return Dossier{totalsOf(&a.Account), a.Withheld(), membersCase(a, policy).Reason, a.Evidence(policy), a.Partners(), seenOf(a, policy), a.Concerns}
+	return Dossier{totalsOf(&a.Account), a.Withheld(), membersCase(a, policy).Reason, a.Evidence(policy), a.Partners(), seenOf(a, policy), a.Concerns, a.HasEstimate()}
 }
 
 func seenOf(a *ledger.Party, policy *model.Policy) string {

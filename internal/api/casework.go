@@ -2,11 +2,13 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/upkeep"
 )
 
 // NoteList is staff's notes on a member, and the owner that it was last given.
@@ -48,6 +50,11 @@ var (
 		func(c call, r *NoteRef) (Done, error) {
 			if err := c.needRule(model.CaseNotes); err != nil {
 				return done(err)
+			}
+			for _, note := range c.Directory.NotesOn(r.ID) {
+				if note.ID == r.Note { // its text stays out, as when it was added
+					c.act.Detail = fmt.Sprintf("The note of %s, from %s", note.Actor, upkeep.Time(note.AtMs))
+				}
 			}
 			return done(do(c, directory.RemoveNote, &directory.CaseNote{Member: r.ID, ID: r.Note}))
 		})

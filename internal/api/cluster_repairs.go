@@ -109,7 +109,8 @@ func (s *Service) outageOf(status *overview.Status, node *overview.NodeStatus) R
 			"If it is the replacement, admit it.", node.Refused.Elsewhere), fmt.Sprintf("lanternhold cluster add %d %s", node.ID, shellWord(node.Refused.Elsewhere))}
 	case node.NeedsWriteOff != 0:
 		return Repair{fmt.Sprintf("waits for node %[1]d, with which it has gone on since a third node died. Bring node %[1]d back with its disk or, "+
-			"if this disk was not restored from a copy, write that one off on this machine.", node.NeedsWriteOff),
+			"if this disk was not restored from a copy, write that one off on this machine. "+
+			"Until the cluster is fully replicated again, a second lost or restored disk can then lose acknowledged writes.", node.NeedsWriteOff),
 			fmt.Sprintf("lanternhold cluster vouch --write-off %d --config %s", node.NeedsWriteOff, file)}
 	case node.NeedsVouch:
 		return Repair{"restarted while another replica was away or empty, and cannot prove that its disk is current. " +

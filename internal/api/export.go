@@ -76,7 +76,7 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 		}
 		t := totalsOf(&account)
 		export := Export{
-			Member: r.ID, Standing: t.Standing, Banned: t.Banned, Reason: account.Reason(new(c.Directory.Policy())),
+			Member: r.ID, Standing: account.ShownStanding(), Banned: t.Banned, Reason: account.Reason(new(c.Directory.Policy())),
 			Claimed: t.Claimed, Credited: t.Credited, Held: t.Held, Forfeited: t.Forfeited, Compensated: t.Compensated, Awarded: t.Awarded,
 			Downloaded: t.Downloaded, Charged: t.Charged, Snatches: t.Snatches, SeededMs: t.SeededMs, VerifiedSeededMs: t.VerifiedSeededMs, Corrected: t.Corrected,
 		}

@@ -21,6 +21,9 @@ func (v *visit) alarms() (alarms []alarm, _ error) {
 		if !node.Reachable {
 			alarms = append(alarms, alarm{fmt.Sprintf("Node %d does not answer.", node.ID), "/console/cluster"})
 		}
+		if len(node.ExpiredCertificates) > 0 {
+			alarms = append(alarms, alarm{fmt.Sprintf("Node %d serves an expired certificate.", node.ID), "/console/cluster"})
+		}
 	}
 	hosts, err := run(v, api.ListHosts, &api.None{})
 	var live, silent, flagged int

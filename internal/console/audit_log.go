@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,6 +38,13 @@ func targetOf(path string) logTarget {
 		return logTarget{Text: "witness machine " + name}
 	}
 	return logTarget{Text: strings.NewReplacer("/", " ", "-", " ").Replace(path)}
+}
+
+// ReasonIn returns the reason of a request that has no body for it.
+func (*visit) ReasonIn(target string) string {
+	_, query, _ := strings.Cut(target, "?")
+	values, _ := url.ParseQuery(query) // what is sound of it is shown
+	return values.Get("reason")
 }
 
 // detailOf spells a request's fields out. Any other detail is a sentence already.

@@ -32,13 +32,18 @@ func (v *visit) Casework(member model.MemberID, owner directory.Owner, notes []d
 	return casework{v, member, api.NoteList{Owner: owner, Notes: notes}, owners}
 }
 
-func (v *visit) addNote() error {
+// HasLeft reports whether a case's owner has lost its account, or the role for cases.
+func (v *visit) HasLeft(owner string) bool { return !slices.Contains(v.service.Owners(), owner) }
+
+func (v *visit) addNote() error { return v.finish("The note is added.", v.writeNote()) }
+
+func (v *visit) writeNote() error {
 	note := api.NewNote{Text: v.field("text"), Case: v.field("case") != ""}
 	err := v.bind(&note.MemberRef)
 	if err == nil {
 		_, err = run(v, api.AddNote, &note)
 	}
-	return v.finish("The note is added.", err)
+	return err
 }
 
 func (v *visit) removeNote() error {
@@ -52,8 +57,13 @@ func (v *visit) assignCase() error {
 	if err == nil {
 		_, err = run(v, api.AssignCase, &assignment)
 	}
-	if *assignment.Owner == "" {
-		return v.finish("Nobody has the case now.", err)
+	notice := "Nobody has the case now."
+	if *assignment.Owner != "" {
+		notice = "The case is with " + *assignment.Owner + "."
 	}
-	return v.finish("The case is with "+*assignment.Owner+".", err)
+	// Both are one form, so that the next page loses nothing that was typed.
+	if err == nil && v.field("text") != "" {
+		notice, err = notice+" Your note is added.", v.writeNote()
+	}
+	return v.finish(notice, err)
 }

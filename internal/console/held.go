@@ -129,6 +129,9 @@ func (v *visit) release() error {
 	receipt, err := run(v, api.ReleaseHeld, &held.Order{Choice: choice, Seen: v.field("seen"), Reason: v.field("reason")})
 	notice := fmt.Sprintf("Released: %s, for which the site pays %s. Members paid: %s.",
 		model.FormatBytes(receipt.Bytes), model.FormatBytes(receipt.Net()), count(receipt.Members))
+	if receipt.Members == 0 {
+		notice = "Nothing was released. What the preview showed has been paid since, or can no longer be."
+	}
 	return v.finish(notice, err)
 }
 

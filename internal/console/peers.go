@@ -43,7 +43,22 @@ func (v *visit) trace() error {
 // addBan names no address in its notice, since that travels in a URL.
 func (v *visit) addBan() error {
 	ban, err := run(v, api.AddNetworkBan, &api.NewNetworkBan{Target: v.r.PostFormValue("target"), Reason: strings.TrimSpace(v.r.PostFormValue("reason"))})
-	return v.finish(fmt.Sprintf("Ban %d is in force. Each of its peers leaves the lists at its next announce.", ban.ID), err)
+	notice := fmt.Sprintf("Ban %d is in force. Each of its peers leaves the lists at its next announce.", ban.ID)
+	if ports := v.Ports(ban.Target); ports != "" {
+		notice += " It is of " + ports + ", whoever uses that. A member is banned on its own page."
+	}
+	return v.finish(notice, err)
+}
+
+// Ports spells out the target of a ban, since a bare number could be a member's id. It returns nothing for addresses.
+func (*visit) Ports(target string) string {
+	switch {
+	case strings.Contains(target, "/"):
+		return ""
+	case strings.Contains(target, "-"):
+		return "ports " + target
+	}
+	return "port " + target
 }
 
 func (v *visit) liftBan() error {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -92,12 +93,26 @@ func (v *visit) policy() error {
 	}
 	if given {
 		if trial, err := v.tryPolicy(); err != nil {
-			_, v.Alert = v.service.Explain(err)
+			_, v.Alert = v.service.Explain(v.inFormsWords(err))
 		} else {
 			page.Trial = &trial
 		}
 	}
 	return v.show("policy", page)
+}
+
+// policyLabels has what the form calls its fields.
+var policyLabels = strings.NewReplacer("allowance_percent", "The allowance's percentage", "allowance_floor_bytes", "The amount for a first good piece",
+	"allowance_bytes", "The allowance's limit", "witness_budget_ppm", "The budget")
+
+func (v *visit) inFormsWords(err error) error {
+	if err == nil {
+		return nil
+	}
+	if status, message := v.service.Explain(err); status == http.StatusBadRequest {
+		return fsm.Refuse(fsm.Invalid, "%s", policyLabels.Replace(message))
+	}
+	return err
 }
 
 func (v *visit) tryPolicy() (summary trialSummary, _ error) {
@@ -120,6 +135,10 @@ func (v *visit) tryPolicy() (summary trialSummary, _ error) {
 }
 
 func (v *visit) setPolicy() error {
+	return v.finish(rulesChanged, v.inFormsWords(v.changePolicy()))
+}
+
+func (v *visit) changePolicy() error {
 	tried, err := v.triedPolicy()
 	if err != nil {
 		return err
@@ -128,10 +147,14 @@ func (v *visit) setPolicy() error {
 	if tried.Enforcement != "" {
 		change.Enforcement = &tried.Enforcement
 	}
-	if change.WitnessBudgetPPM, err = v.whole("witness_budget_ppm"); err == nil {
-		_, err = run(v, api.ChangePolicy, &change)
+	if change.WitnessBudgetPPM, err = v.whole("witness_budget_ppm"); err != nil {
+		return err
 	}
-	return v.finish(rulesChanged, err)
+	if change == (api.PolicyChange{}) {
+		return fsm.Refuse(fsm.Invalid, "Nothing changed, since no field is filled in.")
+	}
+	_, err = run(v, api.ChangePolicy, &change)
+	return err
 }
 
 func (v *visit) exportVerdicts() error {

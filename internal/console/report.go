@@ -61,6 +61,14 @@ func (p reportPage) Listed(losers []report.Loss) reportPage {
 	return reportPage{&report.Report{Losers: losers[:min(len(losers), losersListed)]}, p.Style}
 }
 
+// Cut returns how many Listed keeps, or zero if that is all.
+func (reportPage) Cut(losers []report.Loss) int {
+	if len(losers) > losersListed {
+		return losersListed
+	}
+	return 0
+}
+
 // StagesChart shows how much of all upload each stage would withhold.
 func (p reportPage) StagesChart() *plot.Chart {
 	judged := plot.Series{Name: "paid at every stage", Class: "credited", Shape: plot.Area}

@@ -60,6 +60,9 @@ func (v *visit) undo() error {
 
 // undoNotice keeps rows and values apart, since a row can be set back in one value and left in another.
 func undoNotice(undone *api.Undone, kept []string) string {
+	if undone.Restored == 0 && len(kept) > 0 {
+		return "Nothing was set back. These values have been undone or changed since."
+	}
 	notice := fmt.Sprintf("The undo set values back in %d of %d rows.", undone.Restored, undone.Restored+undone.LeftAlone)
 	if len(kept) > 0 || undone.LeftAlone > 0 {
 		notice += " Values that had changed since stay as they are."
@@ -71,7 +74,7 @@ var amountPattern = regexp.MustCompile(`(?i)^([-+]?\d{1,19}(?:\.\d{1,12})?) *(?:
 
 // amount reads a field such as "-1.5 GiB". It needs the unit, since "5" could mean bytes or gigabytes.
 func (v *visit) amount(name string) (int64, error) {
-	if v.field(name) == "" {
+	if v.field(name) == "" || v.field(name) == "0" {
 		return 0, nil
 	}
 	if parts := amountPattern.FindStringSubmatch(strings.Replace(v.field(name), "−", "-", 1)); parts != nil {
@@ -86,6 +89,7 @@ func (v *visit) amount(name string) (int64, error) {
 		if whole := new(big.Int).Quo(bytes.Num(), bytes.Denom()); whole.IsInt64() {
 			return whole.Int64(), nil
 		}
+		return 0, fsm.Refuse(fsm.Invalid, "%s: is too large", name)
 	}
 	return 0, fsm.Refuse(fsm.Invalid, "%s: must be an amount with its unit, such as 500 MB or -1.5 GiB", name)
 }

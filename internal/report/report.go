@@ -16,7 +16,7 @@ import (
 // Report is the whole answer. Amounts are bytes as announced, unless they are a Comparison's.
 type Report struct {
 	FromMs     int64     `json:"from" help:"The start of the first window with a verdict, or 0."`
-	ToMs       int64     `json:"to" help:"The time of the last verdict."`
+	ToMs       int64     `json:"to" help:"The time of the last verdict, or the end of a backtest's trace."`
 	Announces  Announces `json:"announces"`
 	Uploaders  int       `json:"uploaders" help:"The members with upload that has had its verdict."`
 	Judged     int64     `json:"judged" help:"That upload."`
@@ -116,10 +116,14 @@ func (r *Report) Name(nameOf func(model.MemberID) string) {
 // Summary is the answer in a few sentences.
 func (r *Report) Summary() (sentences []string) {
 	say := func(format string, values ...any) { sentences = append(sentences, fmt.Sprintf(format, values...)) }
+	since := ""
+	if r.FromMs != 0 && r.Announces.SinceMs > r.FromMs {
+		since = " since each node last started"
+	}
 	if a := r.Announces; a.Total == 0 {
-		say("No announce has arrived.")
+		say("No announce has arrived%s.", since)
 	} else {
-		say("%s of %d announces were understood.", Percent(a.Understood, a.Total), a.Total)
+		say("%s of %d announces were understood%s.", Percent(a.Understood, a.Total), a.Total, since)
 	}
 	if c := r.Comparison; c != nil {
 		say("Upload is %s here and %s on the site, and download is %s here and %s on the site. They agree for %d of %d members.",

@@ -23,6 +23,8 @@ type Tally struct {
 	Policy model.Policy
 	// ByMember says that each member's steps come together, so that only one record is kept at a time.
 	ByMember bool
+	// EndMs, unless it is zero, is when the announces ended. A backtest runs its clock on for days, until every deadline has passed.
+	EndMs int64
 	// Pause, if set, is called between two steps.
 	Pause func()
 
@@ -137,6 +139,7 @@ func (s *Stage) add(withheld, judged int64, standing judge.Standing) {
 func (t *Tally) Report() *Report {
 	t.closeAll()
 	r := t.report
+	r.ToMs = min(r.ToMs, cmp.Or(t.EndMs, r.ToMs))
 	t.hold.Enforcement, t.convict.Enforcement = model.EnforceHold, model.EnforceConvict
 	r.Stages = []Stage{{Enforcement: model.EnforceObserve}, t.hold, t.convict}
 	now := Moment{AtMs: r.FromMs}

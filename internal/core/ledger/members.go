@@ -53,7 +53,9 @@ var ReadStats = fsm.Query(9, func(s *Shard, r *StatsRequest) (Stats, error) {
 	for i := range s.accounts.rows {
 		switch row := &s.accounts.rows[i]; row.standing {
 		case judge.Suspect:
-			stats.Suspects++
+			if new(s.accounts.at(row)).ShownStanding() == judge.Suspect {
+				stats.Suspects++
+			}
 		case judge.Convicted:
 			stats.Convicted++
 			if s.accounts.at(row).ConvictedAtMs > r.SinceMs {

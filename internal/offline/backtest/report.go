@@ -19,6 +19,7 @@ func RunAndReport(ctx context.Context, text io.Reader, options Options, site map
 	var acknowledged int64
 	options.OnHistory = tally.Add
 	options.BeforeLine = func(e *Engine, line *trace.Line) error {
+		tally.EndMs = max(tally.EndMs, line.AtMs)
 		switch engine = e; line.Type {
 		case trace.TypeAnnounce:
 			acknowledged++
