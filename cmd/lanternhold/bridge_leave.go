@@ -1,12 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/held"
 	"github.com/lanternhold/lanternhold/internal/bridge"
+	"github.com/lanternhold/lanternhold/internal/core/holdreason"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -29,22 +32,23 @@ func (c *leaveCommand) Run(ctx context.Context) error {
 	case progress.Phase == bridge.Staying && !progress.Attended:
 		return errors.New("no bridge is running, and it must write the last peers and credit; start it first")
 	case progress.Phase == bridge.Staying && !c.Yes:
-		fmt.Println("Leaving closes the cluster for good, and pays all upload that still waits for its verdict.")
+		fmt.Println("Leaving closes the cluster for good, and pays the upload of members in good standing that only awaits its downloaders' reports.")
 		printHeld(progress)
 		printRefusal(progress)
 		return errors.New("nothing has changed; to leave, add --yes")
 	case progress.Phase <= bridge.Closing:
-		if err := c.stopHolding(ctx); err != nil {
+		if err := c.stopConvicting(ctx); err != nil {
 			return err
 		}
 		if err := departure.Ask(ctx); err != nil {
 			return err
 		}
 	}
-	return followDeparture(ctx, departure)
+	return followDeparture(ctx, departure, func() error { return c.releaseAwaited(ctx) })
 }
 
-func (c *leaveCommand) stopHolding(ctx context.Context) error {
+// stopConvicting comes first, since the last evidence is incomplete.
+func (c *leaveCommand) stopConvicting(ctx context.Context) error {
 	cluster, err := c.dial()
 	if err != nil {
 		return err
@@ -53,13 +57,35 @@ func (c *leaveCommand) stopHolding(ctx context.Context) error {
 	if rules, err := api.GetRules.Call(ctx, cluster, new(api.None)); err == nil && !rules.Follows(model.ClosingKeepsPeers) && !rules.Loading {
 		return fmt.Errorf("leaving needs feature level %d, which the cluster has once every node is upgraded; nothing has changed", model.ClosingKeepsPeers)
 	}
-	if _, err := api.ChangePolicy.Call(ctx, cluster, &api.PolicyChange{Enforcement: new(model.EnforceObserve)}); err != nil {
-		return fmt.Errorf("setting the enforcement to observe, which takes the operator's token or an admin's: %w", err)
+	if _, err := api.PauseConvictions.Call(ctx, cluster, &api.Pause{Paused: true}); err != nil {
+		return fmt.Errorf("pausing convictions, which takes the operator's token or an admin's: %w", err)
 	}
 	return nil
 }
 
-func followDeparture(ctx context.Context, departure bridge.Departure) error {
+// releaseAwaited pays what the downloaders who have gone to the old tracker could still have reported. A repeat pays what is left.
+func (c *leaveCommand) releaseAwaited(ctx context.Context) error {
+	cluster, err := c.dial()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if rules, err := api.GetRules.Call(ctx, cluster, new(api.None)); err != nil || !rules.Loading {
+		return cmp.Or(err, errors.New("this cluster is not closed, so it is not the one that the site is leaving"))
+	}
+	choice := held.Choice{Codes: []string{holdreason.DownloadsAwaited.String()}}
+	preview, err := api.PreviewRelease.Call(ctx, cluster, &choice)
+	if err != nil || preview.Members == 0 {
+		return err
+	}
+	receipt, err := api.ReleaseHeld.Call(ctx, cluster, &held.Order{Choice: choice, Seen: preview.Seen, Reason: "The site is leaving, so these downloads will not be reported."})
+	if err == nil {
+		fmt.Printf("Released %s that only awaited its downloaders' reports, to %d members.\n", model.FormatBytes(receipt.Bytes), receipt.Members)
+	}
+	return err
+}
+
+func followDeparture(ctx context.Context, departure bridge.Departure, release func() error) error {
 	last := bridge.Progress{Attended: true}
 	err := departure.Await(ctx, func(now bridge.Progress) {
 		if now.Phase == bridge.Closing && last.Phase != now.Phase {
@@ -70,7 +96,7 @@ func followDeparture(ctx context.Context, departure bridge.Departure) error {
 		}
 		if now.Phase >= bridge.HandedBack && last.Phase < bridge.HandedBack {
 			fmt.Println("The peers are handed back. Now start the old tracker, and point members' announces and the site's calls at it.")
-			fmt.Println("Keep the bridge and the cluster running until the last credit is paid. If this command is interrupted, run it again.")
+			fmt.Println("Keep the bridge, the cluster and this command running until the last credit is paid. If this command is interrupted, run it again.")
 		}
 		if now.Phase == bridge.HandedBack && now.Unsettled != last.Unsettled {
 			fmt.Printf("Members whose credit is on its way: %d.\n", now.Unsettled)
@@ -79,7 +105,7 @@ func followDeparture(ctx context.Context, departure bridge.Departure) error {
 			fmt.Println("No bridge is running. Start it, and it carries on.")
 		}
 		last = now
-	})
+	}, release)
 	if err != nil {
 		return err
 	}
@@ -96,7 +122,7 @@ func followDeparture(ctx context.Context, departure bridge.Departure) error {
 
 func printHeld(p bridge.Progress) {
 	if p.Holders > 0 {
-		fmt.Printf("Earlier verdicts have left %s held, from %d members. That stays unpaid unless staff release it before the site leaves.\n",
+		fmt.Printf("Verdicts have left %s held, from %d members. Apart from what only awaits reports, that stays unpaid unless staff release it before the site leaves.\n",
 			model.FormatBytes(p.HeldBytes), p.Holders)
 	}
 }

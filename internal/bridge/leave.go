@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/upkeep"
 )
@@ -16,8 +15,14 @@ import (
 // A site leaves in two parts, so that members need not wait for the last verdicts. First the holder of the lease closes
 // the cluster and writes every peer's last counters, from which the old tracker can count on. Then it writes nothing but
 // credit, which only adds, until none is pending. The mark leavingMark says how far that has come, so any bridge carries on.
+//
+// The downloaders of the last uploads announce to the old tracker, so their verdicts hold them. Once those are all in, the
+// operator's command releases what only awaits such reports. The bridge's token may not, so the two meet at the mark lastRelease.
 
-const leavingMark = "leaving"
+const leavingMark, lastRelease = "leaving", "last_release"
+
+// The values of lastRelease after zero.
+const releaseDue, releaseMade = 1, 2
 
 // Phase is how far a site has come in leaving.
 type Phase int64
@@ -57,8 +62,8 @@ func (b *Bridge) wakeToLeave(ctx context.Context) {
 func (b *Bridge) leave(ctx context.Context) {
 	b.Log.Info("the site is leaving")
 	defer b.closedAt.Store(nil)
-	for {
-		left, err := b.goOnLeaving(ctx)
+	for releasedAt := new(time.Time); ; {
+		left, err := b.goOnLeaving(ctx, releasedAt)
 		if held := b.lease.Load(); left && held != nil {
 			held.end(errLeft)
 		}
@@ -68,15 +73,15 @@ func (b *Bridge) leave(ctx context.Context) {
 	}
 }
 
-func (b *Bridge) goOnLeaving(ctx context.Context) (left bool, _ error) {
+// goOnLeaving sets releasedAt when it first finds the last release made.
+func (b *Bridge) goOnLeaving(ctx context.Context, releasedAt *time.Time) (left bool, _ error) {
 	rules, err := b.Rules(ctx)
 	if err != nil {
 		return false, err
 	}
 	if !rules.Loading || b.closedAt.Load() == nil {
-		// The last uploads lack the announces of their downloaders, which go to the old tracker. Any other stage would hold them for good.
-		if !rules.Loading && rules.Enforcement != model.EnforceObserve {
-			return false, errors.New("the cluster's enforcement is not observe; give \"lanternhold bridge leave\" this bridge's cluster")
+		if !rules.Loading && !rules.ConvictionsPaused {
+			return false, errors.New("the cluster's convictions are not paused; give \"lanternhold bridge leave\" this bridge's cluster")
 		}
 		if err := b.closeCluster(ctx, &rules); err != nil {
 			return false, err
@@ -85,12 +90,21 @@ func (b *Bridge) goOnLeaving(ctx context.Context) (left bool, _ error) {
 		_ = b.tell(ctx, upkeep.BridgeNote{Warnings: []string{"The site is leaving, so its bridge has closed the cluster."}}) // the status works without it
 	}
 	lastVerdictAt := b.closedAt.Load().Add(closingTime + time.Duration(verdictDelayMs(&rules))*time.Millisecond)
-	if read := b.feedReadAt.Load(); read == nil || read.Before(lastVerdictAt) || b.feedDelayed.Load() {
+	read := b.feedReadAt.Load()
+	if read == nil || read.Before(lastVerdictAt) || b.feedDelayed.Load() {
 		return false, nil
 	}
 	err = b.transact(ctx, func(tx *Tx) {
-		left = tx.mark(leavingMark, "FOR UPDATE") >= int64(HandedBack) && !hasRows(tx, "SELECT 1 FROM lanternhold_totals WHERE "+isUnsettled)
-		if left {
+		if tx.mark(leavingMark, "FOR UPDATE") < int64(HandedBack) || hasRows(tx, "SELECT 1 FROM lanternhold_totals WHERE "+isUnsettled) {
+			return
+		}
+		switch release := tx.mark(lastRelease, "FOR UPDATE"); {
+		case release != releaseMade:
+			tx.setMark(lastRelease, releaseDue)
+		case releasedAt.IsZero():
+			*releasedAt = time.Now()
+		case read.After(*releasedAt):
+			left = true
 			tx.setMark(leavingMark, int64(Left))
 		}
 	})
@@ -147,6 +161,8 @@ type Progress struct {
 	Phase Phase
 	// Attended says that a bridge holds the lease.
 	Attended bool
+	// ReleaseDue says that the bridge waits for the last release.
+	ReleaseDue bool
 	// Unsettled members have credit or download on its way. Holders have HeldBytes that their verdicts did not pay.
 	Unsettled, Holders, RefusedRows int64
 	HeldBytes                       float64
@@ -168,9 +184,10 @@ func (d Departure) Progress(ctx context.Context) (p Progress, err error) {
 		return p, err
 	}
 	err = d.DB.QueryRowContext(ctx, fmt.Sprintf(`SELECT IS_USED_LOCK(?) IS NOT NULL, COALESCE(SUM(%s), 0), COALESCE(SUM(held > pending), 0),
-		COALESCE(SUM(held - pending), 0), (SELECT COUNT(*) FROM lanternhold_refused), COALESCE((SELECT error%s LIMIT 1), '') FROM lanternhold_totals`,
-		isUnsettled, refusedPeers), leaseLock(database)).
-		Scan(&p.Attended, &p.Unsettled, &p.Holders, &p.HeldBytes, &p.RefusedRows, &p.PeersRefusal)
+		COALESCE(SUM(held - pending), 0), (SELECT COUNT(*) FROM lanternhold_refused), COALESCE((SELECT error%s LIMIT 1), ''),
+		EXISTS (SELECT 1 FROM lanternhold_marks WHERE name = ? AND value = ?) FROM lanternhold_totals`,
+		isUnsettled, refusedPeers), leaseLock(database), lastRelease, releaseDue).
+		Scan(&p.Attended, &p.Unsettled, &p.Holders, &p.HeldBytes, &p.RefusedRows, &p.PeersRefusal, &p.ReleaseDue)
 	return p, err
 }
 
@@ -180,12 +197,17 @@ func (d Departure) Ask(ctx context.Context) error {
 	return err
 }
 
-// Await shows each second's progress until the site has left. It outlasts a database that is away for a while.
-func (d Departure) Await(ctx context.Context, show func(Progress)) error {
+// Await shows each second's progress until the site has left, and calls release when that is due. It outlasts a database or a cluster that is away for a while.
+func (d Departure) Await(ctx context.Context, show func(Progress), release func() error) error {
 	for {
 		p, err := d.Progress(ctx)
 		if err == nil {
 			show(p)
+		}
+		if err == nil && p.ReleaseDue {
+			if err = release(); err == nil {
+				_, err = d.DB.ExecContext(ctx, "UPDATE lanternhold_marks SET value = ? WHERE name = ?", releaseMade, lastRelease)
+			}
 		}
 		if err == nil && p.Phase == Left || err != nil && !passing(err) {
 			return err

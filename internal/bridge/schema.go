@@ -40,7 +40,7 @@ var schema = []string{
 		('` + settledPasses + `', 0), ('` + clockOffset + `', 0), ('` + upPercent + `', 0), ('` + downPercent + `', 0),
 		('` + upPercent + seenAt + `', 0), ('` + downPercent + seenAt + `', 0), ('` + siteOffset + `', 0), ('` + leavingMark + `', 0),
 		('` + firstScan + `', 0), ('` + issuedID + `', 0), ('` + snatchesDue + `', 0), ('` + lineage + `', 0), ('` + feedGap + `', 0),
-		('` + hasLaterTables + `', 0)`,
+		('` + hasLaterTables + `', 0), ('` + lastRelease + `', 0)`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, estimated BIGINT NOT NULL, rest_ms BIGINT NOT NULL,
 		through BIGINT NOT NULL, PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
 	// See given.go.

@@ -234,6 +234,7 @@ type Rules struct {
 	Loading            bool  `json:"loading"`
 	TransferFeed       bool  `json:"transfer_feed"`
 	Lineage            int64 `json:"lineage"`
+	ConvictionsPaused  bool  `json:"convictions_paused"`
 	RestoredToMs       int64 `json:"restored_to"`
 	UpPercent          int64 `json:"up_percent"`
 	DownPercent        int64 `json:"down_percent"`

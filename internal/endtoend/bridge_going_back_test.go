@@ -6,13 +6,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
@@ -80,10 +77,10 @@ func TestLeavingAtAnyStageOfAMoveKeepsTheOldTrackersPeersAndCounts(t *testing.T)
 	}
 }
 
-func TestKnownBugASiteThatLeavesPaysItsLastClaimsUnchecked(t *testing.T) {
+func TestASiteThatLeavesPaysOnlyTheLastClaimsThatItsLeechersCouldBack(t *testing.T) {
 	t.Parallel()
-	const invented = 1 << 30
-	b := newSmallSite(t, unit3dSite, 1)
+	const inventor, seeder, leecher, claimed = 1, 2, 3, 1 << 30
+	b := newSmallSite(t, unit3dSite, 3)
 	var leaving atomic.Bool
 	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
 		stalled := leaving.Load() && r.Method == http.MethodPatch
@@ -92,14 +89,26 @@ func TestKnownBugASiteThatLeavesPaysItsLastClaimsUnchecked(t *testing.T) {
 		}
 		return stalled
 	})
-	b.moveIn()
-	b.announce(peer{member: 1, hash: id20(1), event: "started"})
-	// The bridge's request to close the cluster comes only after the claim, which no leecher could back.
+	bridge := b.moveIn()
+	// The bridge's request to close the cluster comes only after the claims.
 	leaving.Store(true)
-	startProcess(t, slices.Concat([]string{localtest.Binary(t)}, b.leaveArgs(), []string{"--yes"})...)
+	leave := append(b.leaveArgs(), "--yes")
+	command := startProcess(t, append([]string{localtest.Binary(t)}, leave...)...)
 	b.await("SELECT value FROM lanternhold_marks WHERE name = 'leaving'", "1")
-	b.announce(peer{member: 1, hash: id20(1), uploaded: invented})
-	var ledger api.Member
-	b.awaitMember(1, func(m api.Member) bool { ledger = m; return m.Claimed == invented && m.Pending == 0 })
-	knownbug.ExpectUnsized(t, ledger.Awarded < invented, "%d of %d invented bytes are awarded", ledger.Awarded, invented)
+	command.kill()
+	b.announce(peer{member: inventor, hash: id20(1), event: "started"})
+	b.announce(peer{member: seeder, hash: id20(2), event: "started"})
+	b.announce(peer{member: leecher, hash: id20(2), left: torrentBytes, event: "started"})
+	b.announce(peer{member: inventor, hash: id20(1), uploaded: claimed})
+	b.announce(peer{member: seeder, hash: id20(2), uploaded: claimed})
+	leaving.Store(false)
+
+	// The bridge does not end without the command's release.
+	b.await("SELECT value FROM lanternhold_marks WHERE name = 'last_release'", "1")
+	b.await("SELECT id FROM lanternhold_totals WHERE held > 0 ORDER BY id", "1, 2")
+	if output := run(t, leave...); !strings.Contains(output, "to 1 members") {
+		t.Errorf("the command printed:\n%s", output)
+	}
+	must(t, bridge.command.Wait())
+	b.await("SELECT uploaded FROM users WHERE id <= 2 ORDER BY id", fmt.Sprint("0, ", claimed))
 }
