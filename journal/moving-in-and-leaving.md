@@ -20,5 +20,5 @@ Short timeouts with `max_fails=1` are not enough, by reasoning: the survivors ar
 
 The manual had four steps, with members cut off until the last verdict, which is over two hours. Only the table of peers conflicts with the old tracker, since credit adds. So the bridge closes the cluster, writes the last peers, and lets the old tracker start after 15 s, while it goes on paying.
 
-The last uploads have no downloader's announce here, because that goes to the old tracker. Under `hold` they would stay held for good, so the command sets `observe` first.
+The last uploads have no downloader's announce here, because that goes to the old tracker. Under `hold` they would stay held for good, so the command set `observe` first. It now [releases them](bugs/S12-leaving-pays-last-claims-unchecked.md) in place of that.
 The tables stay as a tombstone. If the command dropped them, a service manager would restart the bridge, and that would move the site in again.

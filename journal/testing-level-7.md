@@ -40,7 +40,6 @@ All of these were reproduced, and are now L28 and L37 to L41.
 
 - `replaceLog` leaves a child shard's files on the disk.
 - A site west of UTC gets UTC until a member visits, and leech time is missed while no bridge runs (S40).
-- L10 remains for new upload on the same torrent, and in the example.
 - The feed cannot tell apart two clusters that both had members before level 7 (J52).
 - A lone node that has lost its disk is still told to start a backup, below its repair (J37).
 - With J21's script a node peaks at 582 MiB, over its budget of 512.
