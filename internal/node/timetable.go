@@ -13,7 +13,9 @@ const (
 	// With cores to spare, these leave some of the 10 s in which verdicts should follow for a bad estimate or a change of leader.
 	finalizingCalm, judgingCalm = 6500 * time.Millisecond, 2 * time.Second
 	// finalizingBusy ends before a member shard stops waiting for the torrent shard.
-	finalizingBusy, judgingBusy = pipeline.SlowShardWaitMs*time.Millisecond - 5*time.Second, 10 * time.Second
+	finalizingBusy = pipeline.SlowShardWaitMs*time.Millisecond - 5*time.Second
+	// Judging has what that leaves of verdictsBusy. Every replica does all of it, so it is the heaviest step.
+	verdictsBusy = 35 * time.Second
 	// lateMax is longer than a collection.
 	lateMax = 400 * time.Millisecond
 )
@@ -28,8 +30,8 @@ func finalizingAllowance(window, lag time.Duration) allowance {
 }
 
 func judgingAllowance(window, lag time.Duration) allowance {
-	left := max(0, min(finalizingBusy+judgingBusy, window*17/20)-lag)
-	return allowance{min(judgingCalm, left), min(judgingBusy, left)}
+	left := max(0, min(verdictsBusy, window*17/20)-lag)
+	return allowance{min(judgingCalm, left), left}
 }
 
 // timetable gives each piece of a known weight of work its deadline, evenly over the allowance. It holds nothing
