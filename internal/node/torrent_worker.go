@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/panics"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -27,11 +28,11 @@ func (n *node) startTorrentWorkers(ctx context.Context, running *sync.WaitGroup)
 // startTorrentWorker runs separate loops for one torrent shard, so that a long
 // finalization holds up neither its clock nor its outbox.
 func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, shard fsm.Group) {
-	due, queued, spent := make(signal, 1), make(signal, 1), make(signal, 1)
+	due, queued, spent, sweeping := make(signal, 1), make(signal, 1), make(signal, 1), make(signal, 1)
 	running.Go(func() {
 		var unlisted model.UnlistingNumber
 		n.whileLeading(ctx, shard, "tick", n.period, func() error {
-			work, err := pipeline.Tick(n.cluster.Routine(), n.cluster.Barrier, shard)
+			work, err := pipeline.Tick(n.cluster.Routine(), n.cluster.Barrier, shard, new(n.directory.Policy()).Follows(model.BriefSweeps))
 			if err == nil {
 				err = n.spreadPolicy(shard, &work.PolicyRevision)
 			}
@@ -44,8 +45,16 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 			due.raiseIf(work.Due || work.Sealed)
 			queued.raiseIf(work.Outbox)
 			spent.raiseIf(work.SpentTokens)
+			sweeping.raiseIf(work.Sweeping)
 			return err
 		})
+	})
+	running.Go(func() {
+		caller := asLeader{n.cluster.Routine(), shard, n.cluster.Leads}
+		rest := func() bool { return sleep.For(ctx, n.period()/(2*torrent.BriefTicks)) }
+		for sweeping.await(ctx) {
+			n.try(shard, "sweep", func() error { return pipeline.SweepOn(caller, shard, rest) })
+		}
 	})
 	running.Go(func() {
 		outages := &pipeline.Outages{NowMs: func() int64 { return time.Now().UnixMilli() }}

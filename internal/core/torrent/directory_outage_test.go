@@ -15,11 +15,11 @@ func TestNoDeadlineRunsWhileTheDirectoryIsAway(t *testing.T) {
 	atMs := w.claim()
 	for range 600 {
 		w.nowMs += 1000
-		if work, err := pipeline.Tick(w.rig, func(fsm.Group) error { return fsm.ErrUnavailable }, group); err == nil || work.Due {
+		if work, err := pipeline.Tick(w.rig, func(fsm.Group) error { return fsm.ErrUnavailable }, group, false); err == nil || work.Due {
 			t.Fatalf("a tick gave %+v, %v", work, err)
 		}
 	}
-	_, err := pipeline.Tick(w.rig, func(fsm.Group) error { return nil }, group)
+	_, err := pipeline.Tick(w.rig, func(fsm.Group) error { return nil }, group, false)
 	w.must(err)
 	w.wait(1)
 	w.report(1, joinedMs, atMs, true)

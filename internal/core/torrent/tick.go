@@ -15,6 +15,9 @@ import (
 // milliseconds. The rest wait for the next.
 const sweepPeersMax = 32768
 
+// BriefTicks sweep as much as one that is not brief, in about a millisecond each.
+const BriefTicks = 8
+
 // sweepPagesMax is the same for the pages of the cold log.
 const sweepPagesMax = 4
 
@@ -26,7 +29,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	s.endWaits(request.Served)
 	s.registry.ForgetEndedDownloads()
 	s.lister.ExpireBudgets()
-	s.sweep(request.Served)
+	sweeping := s.sweep(request)
 	if s.frame.Policy.Follows(model.ServedTime) {
 		s.outbox.TrimSpilled(s.frame.Clock.NowMs, s.archive)
 	}
@@ -37,6 +40,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	work := Work{
 		NowMs: s.frame.Clock.NowMs, PolicyRevision: s.frame.Policy.Revision, Sealed: s.swarms.HasSealedBy(math.MaxInt64), Outbox: s.outbox.Items() > 0,
 		Open: s.swarms.CountPending() + s.watch.CountOnlyWatched(), SpentTokens: s.teller.ExpireTokens(), DeferredCharges: s.teller.HasDeferred(),
+		Sweeping: sweeping,
 	}
 	if auditing || len(s.waits) > 0 {
 		work.Open++
@@ -49,8 +53,8 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 }
 
 // sweep expires what is old in the swarms whose turn it is. Each has one at least
-// four times in the life of a listing.
-func (s *Shard) sweep(unbounded bool) {
+// four times in the life of a listing. It reports whether a brief one may have left some.
+func (s *Shard) sweep(request *TickRequest) (more bool) {
 	dueAtMs := s.frame.Clock.NowMs - window.SweepEveryMs(&s.frame.Policy)
 	listedSinceMs, horizonMs := s.frame.Clock.Ago(window.ListedMs(&s.frame.Policy)), s.frame.Clock.Ago(s.frame.Policy.HorizonMs())
 	s.frame.Clock.Forget(horizonMs)
@@ -58,8 +62,11 @@ func (s *Shard) sweep(unbounded bool) {
 	s.teller.ExpireSteps(horizonMs)
 	s.sealer.ExpireJudged(horizonMs)
 	records, pages := sweepPeersMax, sweepPagesMax
-	if unbounded {
+	brief := request.Brief && s.frame.Policy.Follows(model.BriefSweeps)
+	if request.Served {
 		records, pages = math.MaxInt, math.MaxInt
+	} else if brief {
+		records /= BriefTicks
 	}
 	s.registry.ExpireEnded(horizonMs, pages)
 	expirePeers := s.expirePeers
@@ -81,7 +88,7 @@ func (s *Shard) sweep(unbounded bool) {
 		}
 		return empty
 	}
-	s.swarms.Sweep(&rules)
+	return s.swarms.Sweep(&rules) && brief
 }
 
 // TickRequest is Tick's request.
@@ -89,10 +96,16 @@ type TickRequest struct {
 	// Served says that the time since the last stamp was no outage, however long.
 	// A backtest sets it when it skips ahead.
 	Served bool
+	// Brief needs model.BriefSweeps.
+	Brief bool
 }
 
 // Code implements codec.Value.
-func (r *TickRequest) Code(c *codec.Coder) { codec.Bool(c, &r.Served) }
+func (r *TickRequest) Code(c *codec.Coder) {
+	if codec.Bool(c, &r.Served); codec.Tail(c, r.Brief) {
+		codec.Bool(c, &r.Brief)
+	}
+}
 
 // Work is Tick's reply. It says which of the pipeline's steps have something to do.
 type Work struct {
@@ -107,6 +120,8 @@ type Work struct {
 	SpentTokens bool
 	// DeferredCharges says the same of SettleCharges.
 	DeferredCharges bool
+	// Sweeping says that a brief tick has left swarms for another.
+	Sweeping bool
 }
 
 // Code implements codec.Value.
@@ -117,8 +132,8 @@ func (w *Work) Code(c *codec.Coder) {
 	codec.Bool(c, &w.Sealed)
 	codec.Bool(c, &w.Outbox)
 	codec.Int(c, &w.Open)
-	if codec.Tail(c, w.SpentTokens || w.DeferredCharges) {
-		codec.Flags(c, &w.SpentTokens, &w.DeferredCharges)
+	if codec.Tail(c, w.SpentTokens || w.DeferredCharges || w.Sweeping) {
+		codec.Flags(c, &w.SpentTokens, &w.DeferredCharges, &w.Sweeping)
 	}
 }
 

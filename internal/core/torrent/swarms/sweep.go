@@ -15,10 +15,12 @@ type Sweeper struct {
 const sweepAhead, fetchedBytesMax = 16, 768
 
 // Sweep takes swarms from the front of the queue to its back. It opens only those that have a buffer, or a record that is due.
-func (s *Store) Sweep(rules *Sweeper) {
+// It reports whether it has reached its bound.
+func (s *Store) Sweep(rules *Sweeper) (more bool) {
 	t := s.table
 	s.Settle(0)
-	for step, records := 0, rules.Records; len(s.sweepQueue) > 0 && records > 0; step++ {
+	records := rules.Records
+	for step := 0; len(s.sweepQueue) > 0 && records > 0; step++ {
 		id := s.sweepQueue[0]
 		r := t.row(id)
 		if t.sweptAtMs(r) > rules.DueAtMs {
@@ -48,6 +50,7 @@ func (s *Store) Sweep(rules *Sweeper) {
 		sw.sweptAtMs, sw.misfits, s.sweepQueue = s.Clock.NowMs, false, append(s.sweepQueue, id)
 		s.Settle(0)
 	}
+	return records <= 0
 }
 
 func (t *table) sweptAtMs(r *row) int64 {
