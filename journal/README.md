@@ -35,6 +35,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [What a window costs from its seal to its verdicts](from-seal-to-verdict.md)
 - [One loop for a plain request, from accept to close](port-loops.md)
 - [An announce's own memory is cold](cold-requests.md)
+- [Shorter slices for a node's threads](thread-slices.md)
 - [The parts of a torrent shard](parts-of-a-torrent-shard.md)
 - [A rate must hold through a whole window](whole-windows.md)
 - [The ceilings after the lane, the short path and the new swarms](ceilings-after-the-lane.md) **Superseded in part** by [whole-windows](whole-windows.md).

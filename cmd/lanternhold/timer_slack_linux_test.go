@@ -18,14 +18,40 @@ func init() {
 	if os.Getenv(describeVariable) == "" {
 		return
 	}
-	slacks := make(chan int)
+	slacks, slice := make(chan int), uint64(0)
 	go func() { // on another thread, since init holds the first
 		slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+		slice = ownSlice()
 		slacks <- slack
 	}()
 	name, _ := os.ReadFile(nameFile)
 	fmt.Printf("%d %q %q %q", <-slacks, name, os.Args[1:], os.Getenv(nameVariable))
+	if os.Getenv(describeVariable) == "slice" {
+		fmt.Printf(" %d", slice)
+	}
 	os.Exit(0)
+}
+
+// ownSlice is zero if the kernel does not tell, or the thread has another policy than the usual one.
+func ownSlice() uint64 {
+	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+		return attributes.Runtime
+	}
+	return 0
+}
+
+func TestOnlyANodeShortensTheSlicesOfItsThreads(t *testing.T) {
+	inherited := ownSlice()
+	if inherited == 0 {
+		t.Skip("this kernel lets no thread choose its slice")
+	}
+	for command, slice := range map[string]uint64{"node": min(inherited, uint64(threadSlice)), "bench": inherited} {
+		process := exec.Command(os.Args[0], command)
+		process.Env = append(os.Environ(), describeVariable+"=slice")
+		if got, err := process.Output(); err != nil || !strings.HasSuffix(string(got), fmt.Sprint(" ", slice)) {
+			t.Errorf("got %s and %v, want a slice of %d", got, err, slice)
+		}
+	}
 }
 
 func TestANodeTakesTimerSlackAndKeepsItsNameAndArguments(t *testing.T) {
