@@ -66,9 +66,9 @@ type cpuWatch struct {
 // read returns the times since the last call.
 func (w *cpuWatch) read() (health.CPUTime, error) {
 	// Waiting for the node's own TLS process is no starvation.
-	child := yield.ChildCPU()
-	cpu := health.CPUTime{Cores: yield.Cores(), Ran: child - w.lastChild}
-	w.lastChild = child
+	inTLS := yield.ChildCPU() - w.lastChild
+	w.lastChild += inTLS
+	cpu := health.CPUTime{Cores: yield.Cores(), Ran: inTLS, RanInTLS: inTLS}
 	usual, err := w.self.Stat()
 	if err != nil {
 		return cpu, err

@@ -24,7 +24,9 @@ const (
 type CPUTime struct {
 	// Ran is how long its threads ran, and Waited how long they waited for a processor.
 	Ran, Waited time.Duration
-	Cores       int
+	// RanInTLS is the part of Ran that was its TLS process's.
+	RanInTLS time.Duration
+	Cores    int
 	// Paused is set if for a while none of them ran.
 	Paused bool
 }

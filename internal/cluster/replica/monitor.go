@@ -45,6 +45,7 @@ func (h monitored) FoundSick(peer roster.NodeID, symptom health.Symptom, probati
 func (h *Host) SetCPUTime(cpu health.CPUTime) {
 	h.health.SetCPUTime(cpu)
 	h.noteCPU(cpu.Ran+cpu.Waited, cpu.Cores)
+	h.beat.besideTLS = 2*cpu.RanInTLS > cpu.Ran
 }
 
 // Distance is health.Monitor's.

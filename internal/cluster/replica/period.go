@@ -15,6 +15,9 @@ const (
 	shortestPeriod = 2 * time.Millisecond
 	// periodMax is for a node with no idle processor. Others take the share of it that they are busy.
 	periodMax = 16 * time.Millisecond
+	// tlsPeriodMax bounds that share while handshakes take most of the processors. The beats then cost
+	// about 2% of all, so longer ones would only add to the wait; journal/sizing-for-https.md.
+	tlsPeriodMax = 6 * time.Millisecond
 	// A node with under idleAnnounces in a tick, or 400 a second, keeps no beat. It would gather too few.
 	idleAnnounces = 20
 	// A beat's own cost is small beside fullBeat announces, and more would wait long for each other.
@@ -80,7 +83,11 @@ func (h *Host) wantedPeriod() time.Duration {
 	if h.config.AlwaysBeat {
 		return periodMax
 	}
-	needed := max(shortestPeriod, h.SyncTime(), periodMax*time.Duration(h.busiestPercent(sharedTripMax))/100)
+	forCores := periodMax * time.Duration(h.busiestPercent(sharedTripMax)) / 100
+	if h.beat.besideTLS {
+		forCores = min(forCores, tlsPeriodMax)
+	}
+	needed := max(shortestPeriod, h.SyncTime(), forCores)
 	for _, p := range h.peers {
 		if trip := h.health.Link(p.id).Trip; h.reachable(p.id) && trip <= sharedTripMax {
 			needed = max(needed, tripsPerBeat*trip)

@@ -10,11 +10,18 @@ import (
 // beBusy offers announces for some seconds, in which each node reports that share of its cores.
 func (c *testCluster) beBusy(t *testing.T, percents ...int) {
 	t.Helper()
+	c.beBusyWithTLS(t, 0, percents...)
+}
+
+// beBusyWithTLS has the TLS process take tlsPercent of that time.
+func (c *testCluster) beBusyWithTLS(t *testing.T, tlsPercent int, percents ...int) {
+	t.Helper()
 	const span = 4 * tickInterval
 	for range 10 {
 		c.offer(t, c.nodes, span)
 		for i, n := range c.nodes {
-			n.SetCPUTime(health.CPUTime{Cores: 4, Ran: 4 * span * time.Duration(percents[i]) / 100})
+			ran := 4 * span * time.Duration(percents[i]) / 100
+			n.SetCPUTime(health.CPUTime{Cores: 4, Ran: ran, RanInTLS: ran * time.Duration(tlsPercent) / 100})
 		}
 	}
 	c.offer(t, c.nodes, 2*span)
@@ -44,6 +51,30 @@ func TestTheBusiestNodeSetsThePeriod(t *testing.T) {
 				t.Errorf("at %v%% node %d has a period of %v, and synced %d times in %d", want.percents, i+1, n.beat.period, n.syncs, beats)
 			}
 		}
+	}
+}
+
+func TestHandshakesDoNotLengthenThePeriodButDisksStillDo(t *testing.T) {
+	c := newBusyCluster(t)
+	for _, want := range []struct {
+		tlsPercent, percent int
+		period              time.Duration
+	}{
+		{75, 100, tlsPeriodMax},
+		{75, 25, periodMax / 4},
+		{25, 100, periodMax},
+		{75, 100, tlsPeriodMax},
+	} {
+		c.beBusyWithTLS(t, want.tlsPercent, want.percent, want.percent, want.percent)
+		for i, n := range c.nodes {
+			if (n.beat.period - want.period).Abs() > beatTestStep {
+				t.Errorf("at %d%%, of which %d%% is TLS, node %d has a period of %v", want.percent, want.tlsPercent, i+1, n.beat.period)
+			}
+		}
+	}
+	c.slowDown(t, c.nodes, c.nodes[:2], 100*time.Millisecond)
+	if period := c.nodes[2].beat.period; period != periodMax {
+		t.Errorf("beside TLS and two slow disks the period is %v", period)
 	}
 }
 
