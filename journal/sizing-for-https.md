@@ -49,7 +49,7 @@ The same cap was tried at 50,000 plain announces a second on two live nodes of 3
 | 6 ms | 15, 15, 14 | 65, 51, 73 | 68, 80, 80 |
 | 4 ms | 16, 15, 11 | 185, 84, 36 | 87, 87, 77 |
 
-At full size on separate machines, 15% of announces took over 50 ms inside the node with no cap, 17% with 6 ms and 23% with 4. There the beats' CPU is a tenth of all, and the tail pays for the median.
+At full size on separate machines, 15% of announces took over 50 ms inside the node with no cap, 17% with 6 ms and 23% with 4. The further beats take up to a fifth more CPU, so the tail pays for the median.
 
 ## The queue beside idle cores
 
@@ -72,7 +72,7 @@ Stops of the world, which lie within those, were 3% and at most 1%.
 
 ## What stands in the way of 14,000
 
-An announce took 448 to 515 µs at that rate, which is 78 to 90% of eight cores, and no run has met 50 ms above about 80%. A new profile of the TLS process has 76% in `crypto/tls` and its system calls, of which X25519 is 31 points and the signature 12. Accepting, replying and closing take 14%, and the relay 2%. Of its garbage, 92% is the library's.
+An announce took 448 to 515 µs at that rate, which is 78 to 90% of eight cores, and no run has met 50 ms much above 80%. A new profile of the TLS process has 76% in `crypto/tls` and its system calls, of which X25519 is 31 points and the signature 12. Accepting, replying and closing take 14%, and the relay 2%. Of its garbage, 92% is the library's.
 What is left is Go 1.28's faster X25519, which saved 25 to 32 µs in its release candidate, or [the build with AWS-LC](tls-libraries.md).
 
 ## What failed
