@@ -54,7 +54,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The speed of a backtest](backtest-speed.md)
 - [The cost of the staff's and the site's interfaces](other-interfaces.md)
 - [Handshakes that yield, and refusal before the cryptography](tls-handshakes.md)
-- [What an HTTPS announce waits for](what-https-waits-for.md) **Superseded in part** by [whole-windows](whole-windows.md).
+- [What an HTTPS announce waits for](what-https-waits-for.md) **Superseded in part** by [whole-windows](whole-windows.md) and [sizing-for-https](sizing-for-https.md).
+- [The cores that HTTPS needs, and its beat](sizing-for-https.md)
 - [TLS in a process of its own](tls-process.md) **Superseded in part** by [what-https-waits-for](what-https-waits-for.md).
 - [Which library shakes hands](tls-libraries.md)
 - [Front-end nodes](front-end-nodes.md)
