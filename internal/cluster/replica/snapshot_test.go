@@ -98,6 +98,23 @@ func TestANodeSavesAtItsPaceUntilALogGrowsLong(t *testing.T) {
 	}
 }
 
+func TestAnOldSnapshotIsReplacedOnANodeThatCannotKeepUp(t *testing.T) {
+	c := newTestCluster(t, 2)
+	n, quiet := c.nodes[0], fsm.NewGroup(fsm.KindTorrent, 1)
+	n.Submit(quiet, Command, []byte{1}, func([]byte, error) {})
+	for tick := range 3 * snapshotGap / tickInterval {
+		if tick == snapshotGap/tickInterval {
+			n.groupByName[quiet].replica.snapshots.takenAt -= snapshotAgeMax
+		}
+		n.Submit(shard, Command, []byte{1}, func([]byte, error) {})
+		n.replica().snapshots.loggedBytes = 100 * defaultSnapshotAfterBytes
+		c.run(tickInterval, tickInterval)
+	}
+	if r := n.groupByName[quiet].replica; r.state.Snapshot.Index != r.handed.Index || n.counters[snapshotsTaken] < 4 {
+		t.Errorf("after %d saves its snapshot ends at %d of %d", n.counters[snapshotsTaken], r.state.Snapshot.Index, r.handed.Index)
+	}
+}
+
 func TestOnlyAnOrdinarySnapshotWaitsForThePace(t *testing.T) {
 	const awake, due = 2 * snapshotAgeMax, 100 * savedBytesPerSec
 	last := &snapshotSchedule{begunAt: awake - 30*time.Second, takenAt: awake, lastBytes: due}
@@ -107,7 +124,7 @@ func TestOnlyAnOrdinarySnapshotWaitsForThePace(t *testing.T) {
 	}{
 		"an ordinary one":        {snapshotSchedule{loggedBytes: due / 4, takenAt: awake}, 70 * time.Second},
 		"one with a long log":    {snapshotSchedule{loggedBytes: due / 2, takenAt: awake}, snapshotGap},
-		"one with old entries":   {snapshotSchedule{loggedBytes: 1}, snapshotGap},
+		"one with old entries":   {snapshotSchedule{loggedBytes: 1}, 0},
 		"one for a follower":     {snapshotSchedule{loggedBytes: 1, takenAt: awake, wanted: true}, 0},
 		"one that is far behind": {snapshotSchedule{loggedBytes: 3 * due, takenAt: awake}, 0},
 	} {
