@@ -53,7 +53,7 @@ On separate machines each shard was then saved every 123 s, and a node wrote 49 
 
 **What it costs** at the peak, and less at lower rates:
 
-- A restart applies 60 s of the log on average, where it was 20. At 0.35 to 0.48 of a core that is 14 to 19 s more of CPU, or 4 to 5 s on four cores. This is counted, and was not timed. A node that is sent snapshots has as much more to apply after them.
+- **A restart took 16 s, where 0.7.0 takes 7 to 9,** in one run on separate machines. It applies 60 s of the log on average, where it was 20. I had counted on 4 to 5 s more. A node that is sent snapshots has as much more to apply after them.
 - The log took 1.7 GB of the disk, where it had taken 0.7 to 1.0, beside 2.4 of snapshots.
 - Memory is as before, since entries past 128 MiB are released.
 
@@ -72,7 +72,20 @@ In the model, each save drew one of three ways. The table has the periods of 100
 | **One at a fixed rate** | 49 | 10.7, 16.9 |
 
 The spacer hardly slowed a save (0.97 s for 0.70), and its row has a stall of the shared disk. A second run switched the rate on and off every 25 s, and other work on the disk drowned any difference: 6.1 and 6.0% took over 50 ms.
-On separate machines, on a busier host than before, the mean wait was then 28 ms during a save and 30 without one.
+
+The rate was then timed by itself on a quiet machine, in three alternating runs of 24 s. Two live nodes of 2 cores took 42,000 announces a second for 3.5 million peers in two shards, and each was made to save one every 5 s. No total was wrong, and the cores waited 0.04 to 0.13 s for their host.
+
+| | at full speed | at the rate |
+| --- | --- | --- |
+| A save, s | 0.7 | 2.8 |
+| Median, ms | 13.4, 12.7, 13.4 | 14.0, 14.5, 14.2 |
+| Over 50 ms after the first second, of a million | 334, 0, 55 | 0, 0, 35 |
+| p99, ms | 145, 117, 138 | 164, 144, 157 |
+| CPU for an announce, µs | 47, 44, 47 | 48, not noted, 48 |
+| Resident, MiB | 1,173, 1,192, 1,255 | 1,024, not noted, 1,117 |
+
+Each run began just after a restart, so its p99 is that of its first second, in which one run at the rate also refused 491 announces. **On nodes with half of their cores idle the rate gains nothing, and costs nearly a millisecond.**
+It is kept for the separate machines, which have a tunnel beside the node and little to spare. Between windows a save had added 5.7 ms to the mean wait there, and taken the share over 50 ms from 0.2% to 1.6. It now adds 1.1 ms, and that share is 0.05% during saves and 0.6 between them. Those are single runs of builds that differ in more than this.
 
 A save or a checksum now runs at 64 MiB/s. It runs at full speed while a follower, a split or a mend waits for any snapshot, or a log has twice its snapshot's size. A shard has a snapshot open for 3% of the time, as before, so splits and comparisons meet one no more often.
 A rest in proportion to the work was set aside on paper: on full cores it would multiply a save that is already slow, where a rate adds nothing.
@@ -113,8 +126,9 @@ Collections make the slowest moments, and three sources of garbage lay here. The
 - That few peers change between two saves, so that writing only those would gain much. That holds for records, but a snapshot is made of swarms.
 - That smaller blocks would keep S2's table in the first cache. They changed nothing.
 - That the feed's pages, which are written in order, would be spared all rewriting in tables of their own. Compactions wrote more. Why was not traced.
+- That a test of the order of urgency guards against starving. [It did not](bugs/L42-old-snapshot-starved-by-the-pace.md).
 - That the replicas' checksums came all at once. Groups already take turns, and the hash costs only 0.7 ns a byte.
 
 ## What is left
 
-Saves take a tenth of a core, half of it in S2. The pace could be halved again, for another minute of the log at each restart.
+Saves take a tenth of a core, half of it in S2. The pace trades that against restarts, and only writing the changed records would gain both.
