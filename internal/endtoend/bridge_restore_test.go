@@ -31,7 +31,9 @@ func TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout(t *testing.T) {
 	file := b.backUp()
 	b.exec(b.addMember, 3, passkey(3))
 	b.update("add_user&id=3&visible=1&passkey=" + passkey(3))
-	b.restore(file, bridge)
+	bridge.kill()
+	b.restoreWithRepeats(file)
+	b.moveIn()
 	b.requireAPI("/v1/passkeys/"+passkey(3), `"id":3`)
 
 	b.download(1, 2, 0)
@@ -83,7 +85,9 @@ func TestARestoreSoonAfterTheBridgesUpgradeRepeatsNoSnatch(t *testing.T) {
 	b.goBackToFirstTables()
 	bridge = b.startBridge()
 	b.await("SELECT version FROM lanternhold_state", "3")
-	b.restore(b.backUp(), bridge)
+	bridge.kill()
+	b.restoreWithRepeats(b.backUp())
+	b.moveIn()
 	b.download(1, 2, 0)
 	b.download(1, 2, 1000)
 	b.await("SELECT Balance FROM torrents_leech_stats WHERE TorrentID = 2", "-1000") // the repeats came before it
@@ -267,6 +271,15 @@ func TestADeletedTorrentKeepsItsCreditWhenItIsUploadedAgain(t *testing.T) {
 }
 
 func TestAfterARestoreAnUpgradedBridgeWritesEachSnatchWithoutBytesOnce(t *testing.T) {
+	requireEachSnatchWithoutBytesOnce(t, (*bridged).restoreWithRepeats, "SELECT COUNT(*) = 4 FROM lanternhold_given")
+}
+
+func TestAnUpgradedBridgeNeedsNoRepeatsToPlaceASnatchWithoutBytes(t *testing.T) {
+	requireEachSnatchWithoutBytesOnce(t, func(b *bridged, file string) { b.restoreCluster(file) },
+		fmt.Sprintf("SELECT COUNT(*) = 2 FROM lanternhold_given WHERE info_hash = x'%x'", id20(2)))
+}
+
+func requireEachSnatchWithoutBytesOnce(t *testing.T, restore func(*bridged, string), allWritten string) {
 	count := map[string]string{"gazelle": "SELECT MAX(Snatched) FROM torrents_leech_stats", "unit3d": "SELECT MAX(times_completed) FROM torrents"}
 	forBothSites(t, func(t *testing.T, f family) {
 		b := newSmallSite(t, f, 2)
@@ -280,7 +293,7 @@ func TestAfterARestoreAnUpgradedBridgeWritesEachSnatchWithoutBytesOnce(t *testin
 		b.await(count[f.name], "1")
 		bridge.kill()
 		b.goBackToFirstTables()
-		b.restoreCluster(b.backUp())
+		restore(b, b.backUp())
 		b.announce(peer{member: 2, hash: id20(1), downloaded: torrentBytes, event: "completed"})
 		b.awaitMember(2, func(m api.Member) bool { return m.Snatches == 1 })
 		b.startBridge()
@@ -288,7 +301,7 @@ func TestAfterARestoreAnUpgradedBridgeWritesEachSnatchWithoutBytesOnce(t *testin
 		b.download(2, 2, 0)
 		b.download(1, 2, 1)
 		b.download(2, 2, 1)
-		b.await("SELECT COUNT(*) FROM lanternhold_given", "4") // the repeats came before these
+		b.await(allWritten, "1") // any repeats came before these
 		b.await(count[f.name], "2")
 	})
 }

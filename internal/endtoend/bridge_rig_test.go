@@ -305,6 +305,13 @@ func (b *bridged) restoreCluster(file string, flags ...string) {
 	b.stopCluster = func() { must(b.t, stop()) }
 }
 
+// restoreWithRepeats restores twice, so that the feed cannot place the bridge's cursor, and repeats a day of transfers.
+func (b *bridged) restoreWithRepeats(file string) {
+	b.t.Helper()
+	b.restoreCluster(file)
+	b.restoreCluster(b.backUp())
+}
+
 // awaitPass returns once a pass that began after this call has sent its members, torrents and tokens.
 func (b *bridged) awaitPass() {
 	b.t.Helper()

@@ -13,3 +13,5 @@ Any other cursor still goes back by a day, as does one after a salvage or a rest
 **Cost.** Section 141 of the directory, at feature level 7.
 
 **Tests.** `TestARestoredFeedRepeatsOnlyWhatItsReaderMayLack` on real processes, and `TestAfterARestoreTheFeedGoesOnFromTheBackupsMomentEvenOnSlowClocks`.
+
+**Changed tests.** Three in `bridge_restore_test.go` are about what a bridge makes of repeats, and one of them failed whenever none came. They now restore twice, which still repeats a day, and ask for the same results. `TestAnUpgradedBridgeNeedsNoRepeatsToPlaceASnatchWithoutBytes` is the failed one with a single restore.
