@@ -144,6 +144,9 @@ var errUnsettled = errors.New("the cluster holds earlier upload that is pending 
 // table says what was paid.
 func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 	earlier, next, err := b.earlierTotals(ctx)
+	if err == nil && len(earlier) > 0 && refuseUnsettled(earlier) == nil {
+		err = b.restartTotalsByTorrent(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -158,6 +161,16 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 			tx.Exec("UPDATE lanternhold_totals SET awarded = ledger_awarded, charged = ledger_charged")
 		}
 		tx.Exec("UPDATE lanternhold_cursors SET feed = ?", next)
+	})
+}
+
+// restartTotalsByTorrent takes a trial's bytes out of those totals, which the site is given whole after a gap in the feed.
+func (b *Bridge) restartTotalsByTorrent(ctx context.Context) error {
+	return b.asHolder(ctx, func(ctx context.Context) error {
+		if err := b.Patch(ctx, SettingsPath, map[string]bool{"transfer_feed": false}); err != nil {
+			return err
+		}
+		return b.Patch(ctx, SettingsPath, map[string]bool{"transfer_feed": true})
 	})
 }
 

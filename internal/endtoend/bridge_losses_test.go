@@ -227,3 +227,22 @@ func TestABackupFromBeforeTheMoveDoublesNoFigureByTorrent(t *testing.T) {
 		})
 	}
 }
+
+func TestAGapInTheFeedBringsNothingOfATrial(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.command("policy", "site", "--transfer-feed")
+	b.register(1, id20(1))
+	b.download(1, 1, 0)
+	b.download(1, 1, 3000)
+	b.awaitMember(1, func(m api.Member) bool { return m.Downloaded == 3000 })
+	b.moveIn().kill()
+	b.download(1, 1, 3000)
+	b.download(1, 1, 3007)
+	b.awaitMember(1, func(m api.Member) bool { return m.Downloaded == 3007 })
+	var told atomic.Bool
+	b.editFeed(func(page *api.FeedPage) { page.Transfers, page.Gap = nil, !told.Swap(true) })
+	b.startBridge()
+	b.await("SELECT actual_downloaded > 0 FROM history", "1")
+	b.await("SELECT actual_downloaded FROM history", "7")
+}

@@ -8,6 +8,8 @@
 
 **Fix.** The members that the feed names from a gap to its end are listed in the site's database. Their totals by torrent are then read, and pass through the same highest totals as any transfer. Meanwhile a pair that the site has never had counts from zero.
 
-**Cost.** One request for each such member. Those snatches are dated a week back, and on NexusPHP open a hit-and-run only by the download that the site already had. A site that moved into a cluster whose feed of transfers was already on can get those earlier figures by torrent again. Members' totals are not touched.
+**Cost.** One request for each such member. Those snatches are dated a week back, and on NexusPHP open a hit-and-run only by the download that the site already had. Members' totals are not touched.
 
 **Tests.** `TestWhatAGapInTheFeedHeldIsReadFromTheTotalsByTorrent`.
+
+**What it left.** A site that had moved into a trial's cluster with the feed of transfers on got the trial's figures by torrent after a gap: 3,007 bytes for 7. A move into a used cluster now turns that feed off and on, so its totals begin at the move (`TestAGapInTheFeedBringsNothingOfATrial`). That does not help a site that an earlier release has moved in.
