@@ -71,9 +71,13 @@ func TestAMemberThatIsBannedForConductIsNoSuspect(t *testing.T) {
 
 func TestAPardonLeavesNoEstimate(t *testing.T) {
 	b, site := startSignedIn(t, 1)
-	site.Inflate(t, 1, true)
+	site.ClaimUnbacked(t, 1, 10) // which the pardon credits
+	site.Inflate(t, 1, false)
 	b.lacks(b.open("/console/members/1", nil), "Nothing to go by")
 	b.decide("/console/members/1/pardon", "pardon")
+	if apitest.Call(t, site, api.GetMember, api.MemberRef{ID: 1}).Credited == 0 {
+		t.Error("the pardon has credited nothing")
+	}
 	b.want(b.open("/console/members/1", nil), 200, "Nothing to go by")
 }
 
