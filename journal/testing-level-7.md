@@ -47,8 +47,7 @@ All of these were reproduced, and are now L28 and L37 to L41.
 ## Not tried
 
 - Restores in the simulator, and a returning follower's catch-up from a long log at full size.
-- The bridges' tester only read the fixes of the lock order, MyISAM, Redis, swapped passkeys, hit-and-runs, time zones, spent tokens and the watcher, and ran nothing on MySQL.
-- The new `bridge_{continuity,locks,seeders,losses}_test.go` are not in the list that `.ci/run` tries on MySQL.
+- The bridges' tester only read the fixes of the lock order, MyISAM, Redis, swapped passkeys, hit-and-runs, time zones, spent tokens and the watcher.
 - Expiry of held bytes after real days, and wrong clocks on front-end nodes, followers and certificates.
 - The checker's profiles `three`, `replicas`, `zones`, `wild`, `overload`, `shards` and `witnesses`.
 - qBittorrent and Deluge, real clients under an HTTPS overload, and a restore in the middle of `bridge leave`.
