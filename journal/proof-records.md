@@ -34,11 +34,18 @@ The first draft let a cheat do each of these. Reading found all but the third, w
 
 Noting the stop broke the twin test of the short path: a packed swarm leaves its buffer aside for an announce without a claim, so replicas differed. A `stopped` now always opens it.
 
-A tester then found two more, which are [L28](bugs/L28-inventor-chooses-to-be-unasked.md). So this list is probably not complete. The shard infers "could have been asked" from presence, and the planner decides by `candidate`. Having the planner log whom it passed over would join the two, but says nothing during its own outage.
+A tester then found more, which are [L28](bugs/L28-inventor-chooses-to-be-unasked.md). The shard inferred "could have been asked" from presence, and the planner decided by another test. There were two ways to join them:
+
+| the planner logs | for | against |
+| --- | --- | --- |
+| whom it passed over | It needs no inference. | It says nothing during its own outage, and names a whole storm in each round. |
+| whom it could not ask (chosen) | It names few, and its silence in an outage gives a cheat nothing that all do not get. | The inference from presence stays. |
+
+An audit that began after the bytes were reported is no obstacle, since the planner chose it. The first draft counted those too. J10's script then failed once, with 8 cases, while 15 scripts shared four cores. That was a guess at the cause, and the same load was not tried again. With less load the script passed three times of three.
 
 ## Against level 6
 
-`go test ./internal/offline/evaluate -run xxx -bench AgainstLevel6 -benchtime 1x -seed 9300001 -paired-seeds 10 -paired NAME` plays 400 members for two days, and storms of 3,000. The limits were set beforehand: honest credit falls by at most 0.2 points, cheats gain at most 1, and the two known cheats get at most 10% in each seed. Nobody honest was suspect or convicted. The runs predate L28's fix.
+`go test ./internal/offline/evaluate -run xxx -bench AgainstLevel6 -benchtime 1x -seed 9300001 -paired-seeds 10 -paired NAME` plays 400 members for two days, and storms of 3,000. The limits were set beforehand: honest credit falls by at most 0.2 points, cheats gain at most 1, and the two known cheats get at most 10% in each seed. Nobody honest was suspect or convicted. The runs predate L28's fix and the next section.
 
 | scenario | level 6 | level 7 | the worst seed's fake bytes |
 | --- | --- | --- | --- |
@@ -62,10 +69,36 @@ On two seeds from 9200001, `slow-planner+ring-known` fell from 96 to 8% of fake 
 
 **Not measured.** The time that a free storm's seal and survey take with 60,000 records, and the records' share of a window's stored inputs.
 
+## What a ring gains while nobody asks
+
+**Problem.** The last two rows above. An unasked invention is the twin of an unasked download, so only the swarm around it can tell them apart.
+
+An invention pays through the upload that is claimed beside it. These are the ten seeds from 9300001, on which everything was tuned, with the worst seed's fake bytes in brackets:
+
+| rule | `spent-budget` | with the ring | `witness-firewall` | with the ring |
+| --- | --- | --- | --- | --- |
+| As before | 95.0 | 94.7/12.0 (50) | 99.5 | 98.5/8.7 (85) |
+| L28's fix alone | 95.4 | 94.6/13.2 (54) | | 98.3/8.8 (84) |
+| An unasked member's own upload always waits | 85.3 | 91.1/3.4 (7) | 97.4 | 97.9/3.7 (9) |
+| And uploaders are drawn first, 17 to 1 | 91.4 | | | |
+| That draw, and own upload never waits | 96.7 | 95.6/8.1 (17) | | 98.4/8.6 (84) |
+| That draw, and it waits while it passes a third of the swarm's proved downloads | 92.9 | 95.5/2.7 (8) | 99.3 | 98.2/3.5 (8) |
+| The same, where a proof also speaks for its member's upload | 94.9 | 95.7/3.0 (8) | | 98.2/3.5 (8) |
+| The same with a draw of 5 to 1, and refusals that count twice | 93.3 | 95.2/3.0 (8) | | |
+| A draw of 2 to 1, up to all of the proved bytes, and refusals that count 12 times | 93.6 | 94.5/3.9 (8) | | |
+
+So the draw buys back what the waiting costs honest members, and only the waiting helps behind a firewall. Heavy weights on refusals fail because honest members with blocklists refuse too.
+
+The sharp draw lets a puppet that uploads nothing be asked less. So a download's weight falls only with the number of copies in its swarm, where it decides little of the others' pay. In a swarm of its own it weighs as before.
+
+RESULTS
+
+**Not tried.** Asking for one block in place of a piece would cost nearly nothing, and catch every simulated ring, but a cheat could answer with junk. Waiting for the member's next proof tells little, since a ring's members download for real elsewhere.
+
 ## Tests that the new draws moved
 
 The planner's draws changed, so every audited community with a free download is another one.
 
-- `TestGhostsSeedersArePaid` gave 99.77 on its one seed, against a limit of 99.8. Over 22 seeds level 6's rules give 99.87 and fail on 6, and level 7's give 99.85. It now pools seeds 1 to 12, with the same limit.
-- In `ring-known`, 16 of 39 cheats had a concern on seed 1, against a limit of half. That share is now pooled over four seeds. Seed 1 keeps its limits on bytes, and the other three have none, since level 6 passes 10% on some seeds too.
+- `TestGhostsSeedersArePaid` gave 99.77 on its one seed, against a limit of 99.8, and in `ring-known` 16 of 39 cheats had a concern, against a limit of half. Both pooled seeds for a while. They are again as in 0.7.0, and pass since L28's fix. That is partly luck: over 22 seeds level 6's rules fail the first on 6. A ring's misses did rise, since a quiet machine no longer excuses them.
+- A variant of that fix ended a request at the announce after its piece, which frees the member sooner. It gave `freeleech-site` 99.67 on its seed, against 99.8. Most of the loss was three honest members' second free copies of one torrent, which back nothing by design. Over 16 other seeds the variant changed that scenario by 0.01 points and `spent-budget` by 0.5, which is within the noise, so it was dropped.
 - `Level6MissesTwoLimitsOnCheatsThatLevel5Met` stopped showing, at 92.2 and 79.2%, and so had to become an ordinary test. No change aimed at it, so that may be luck, and a later change of the draws may bring it back.

@@ -85,7 +85,7 @@ func (s *scorer) recordHasCounted(f *freeCopy) bool { return f.toldAtMs+s.stepMs
 // passesUnasked reports whether a download backs uploads although no sound machine has asked about it. Its member must
 // owe no proof elsewhere, and be within its bound. A storm's newcomers are too many to ask, and have a sample instead.
 func (s *scorer) passesUnasked(f *freeCopy, prior *evidence.Prior) bool {
-	withinBound := !prior.Overdrawn || f.inCrowd && !prior.EverVerified
+	withinBound := !prior.Overdrawn || f.inCrowd && !prior.EverVerified || s.provedCrowd && !f.inCrowd
 	return f.outcome == evidence.ProofUnasked && f.unasked >= f.unproved() && s.recordHasCounted(f) &&
 		prior.Misses <= evidence.MissesForgiven && withinBound
 }

@@ -18,11 +18,15 @@ const (
 	refusedWeight = 4
 	// A proof speaks for its download, or for its member's upload up to provedCopiesMax times as much.
 	provedCopiesMax = 8
+	// It waits for ownUploadAge intervals in any case, in which the rest of a raid comes and is asked.
+	ownUploadAge = 12
+	// A swarm is a proved crowd from crowdProofsMin proved downloads on, if those are most of the ones that were asked.
+	crowdProofsMin = 8
 )
 
 // followUnasked reads the window's proofs and uploads, and has the periods that waited for better proofs scored again.
 func (s *scorer) followUnasked(b *windowEvents) {
-	doubted := s.doubtsUnaskedUploaders()
+	doubted, crowd := s.doubtsUnaskedUploaders(), s.isProvedCrowd()
 	s.enterFreeCopies(b)
 	s.readFreeProofs()
 	for i := 0; i < len(s.in.Claims) && len(s.freeCopies) > 0; i++ {
@@ -30,7 +34,8 @@ func (s *scorer) followUnasked(b *windowEvents) {
 			f.uploaded = model.Add(f.uploaded, s.in.Claims[i].Uploaded)
 		}
 	}
-	if s.doubtsUnasked = s.doubtsUnaskedUploaders(); doubted && !s.doubtsUnasked {
+	s.doubtsUnasked, s.provedCrowd = s.doubtsUnaskedUploaders(), s.isProvedCrowd()
+	if doubted && !s.doubtsUnasked || !crowd && s.provedCrowd {
 		for i := range s.closed {
 			s.revisitSoon(&s.closed[i])
 		}
@@ -40,8 +45,26 @@ func (s *scorer) followUnasked(b *windowEvents) {
 // isUnasked leaves out a storm's, whose newcomers are too many to ask.
 func (f *freeCopy) isUnasked() bool { return f.outcome == evidence.ProofUnasked && !f.inCrowd }
 
+func (all freeCopies) anyUnasked() bool {
+	return slices.ContainsFunc(all, func(f freeCopy) bool { return f.isUnasked() })
+}
+
+// isProvedCrowd reports whether unasked downloads back the others' uploads past their members' bounds, which one large torrent
+// exhausts. Whoever can make so many proofs has the data, and could prove any account's download.
+func (s *scorer) isProvedCrowd() bool {
+	var proved, refused int
+	for i := range s.freeCopies {
+		if f := &s.freeCopies[i]; f.outcome == evidence.ProofRefused {
+			refused++
+		} else if f.host != 0 && f.vouched >= s.size/model.ProvedGrowth && f.unproved() == 0 {
+			proved++
+		}
+	}
+	return proved >= crowdProofsMin && proved > refused && s.freeCopies.anyUnasked()
+}
+
 func (s *scorer) doubtsUnaskedUploaders() bool {
-	if !slices.ContainsFunc(s.freeCopies, func(f freeCopy) bool { return f.isUnasked() }) {
+	if !s.freeCopies.anyUnasked() {
 		return false
 	}
 	var proved, unproved int64
@@ -73,11 +96,11 @@ func (s *scorer) claimedInPeriods(member model.MemberID) (bytes int64) {
 	return bytes
 }
 
-// ownUploadAwaitsPiece reports whether a member that has sent some piece is among the unasked uploaders that are doubted.
+// ownUploadAwaitsPiece reports whether a member is an unasked uploader that is not believed yet.
 func (s *scorer) ownUploadAwaitsPiece(prior *evidence.Prior) bool {
-	if !s.doubtsUnasked {
+	f := bymember.Find(s.freeCopies, prior.Member)
+	if f == nil || !f.isUnasked() || f.unproved() == 0 {
 		return false
 	}
-	f := bymember.Find(s.freeCopies, prior.Member)
-	return f != nil && f.isUnasked() && f.unproved() > 0 && (prior.EverVerified || f.host != 0)
+	return s.doubtsUnasked || prior.Overdrawn || s.in.SealedAtMs < f.toldAtMs+ownUploadAge*s.stepMs
 }

@@ -65,8 +65,8 @@ type scorer struct {
 
 	pause   func()
 	lookups int
-	// doubtsUnasked is what doubtsUnaskedUploaders says once this window is read.
-	doubtsUnasked bool
+	// These are what doubtsUnaskedUploaders and isProvedCrowd say once this window is read.
+	doubtsUnasked, provedCrowd bool
 }
 
 // Scorer scores one window after another, and keeps only memory between them. Its zero value is ready.
