@@ -91,7 +91,20 @@ So the draw buys back what the waiting costs honest members, and only the waitin
 
 The sharp draw lets a puppet that uploads nothing be asked less. So a download's weight falls only with the number of copies in its swarm, where it decides little of the others' pay. In a swarm of its own it weighs as before.
 
-RESULTS
+**The seeds that it was not tuned on** showed two faults of that rule. These are the ten from 9500001:
+
+| rule | `spent-budget` | with the ring |
+| --- | --- | --- |
+| Level 6 | | 88.9/4.7 (11) |
+| As before | 90.4 | 95.7/16.4 (38) |
+| The rule above, for members that have sent some piece | 89.6 | 96.6/8.3 (29) |
+| And own upload waits 12 intervals, and large debts are drawn first | 88.8 | 96.7/8.2 (35) |
+| The wait, and the rule for newcomers too | 89.2 | 96.9/4.9 (9.5) |
+| And a proved crowd lifts the bound on bytes (chosen) | 92.7 | 96.4/4.9 (9.5) |
+
+- The worst seed's ring were newcomers, whom the spent budget had never asked. I had guessed that they were paid before their misses came. The wait was for that, shows no gain in these communities, and stays for the history that its test has.
+- Honest members lost most on torrents of 16 GiB, one of which passes the bound of 10. In a crowd that bound protects little: a ring that can make eight proofs has the data, and one that joins an honest crowd keeps three quarters of its accomplices' inventions even when they are asked.
+- Two long tests failed in between, at 84.7% honest credit and 24.6% for one ring. The fourth row made both pass by moving the draws, while it gained nothing here, so its draw was dropped.
 
 **Not tried.** Asking for one block in place of a piece would cost nearly nothing, and catch every simulated ring, but a cheat could answer with junk. Waiting for the member's next proof tells little, since a ring's members download for real elsewhere.
 
