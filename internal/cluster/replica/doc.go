@@ -143,6 +143,7 @@
 // the old form of what it changes. Writing and sending happen apart from the machine and from Raft's
 // traffic. For up to 15 minutes a leader keeps older entries on its disk for a follower that lacks them, up to the
 // snapshot's size or 64 MiB while it can reach that. For an absent one it keeps an eighth or 16 MiB, past which the snapshot is quicker.
+// It sends the snapshot that it has, unless a quarter of that has been logged since.
 //
 // A node whose logs hold over 128 MiB releases applied entries from memory, and reads them back
 // for a follower that needs them. A node that was away for over 10 s loads a shard only once

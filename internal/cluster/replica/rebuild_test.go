@@ -46,6 +46,45 @@ func TestANewMemberWaitsForANewSnapshotAtLevel6(t *testing.T) {
 	a.end(1)
 }
 
+func TestASnapshotThatALongLogFollowsIsRenewedIfThatCanBeDoneSoon(t *testing.T) {
+	const snapshotBytes = 40 * renewalDivisor * (commandBytes + 2*entryOverheadBytes)
+	for name, c := range map[string]struct {
+		commands           int
+		stuck, sends, dies bool
+		within             time.Duration
+		renewed, sent      bool
+	}{
+		"a short log":           {commands: 39, within: time.Second, sent: true},
+		"a long one":            {commands: 42, within: time.Second, sent: true, renewed: true},
+		"a slow save":           {commands: 42, stuck: true, within: renewalWait},
+		"one that is too slow":  {commands: 42, stuck: true, within: renewalWait + time.Second, sent: true},
+		"other transfers":       {commands: 42, stuck: true, sends: true, within: 3 * renewalWait},
+		"a majority that waits": {commands: 42, stuck: true, dies: true, within: renewalWait / 2, sent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAbsence(t)
+			a.leader.env.Snapshots = paddedSnapshots{testSnapshots{a.leader}, snapshotBytes}
+			a.log(150)
+			a.snapshot()
+			old := a.leader.replica().state.Snapshot.Index
+			a.log(c.commands)
+			if a.leader.snapshotting = c.stuck; c.sends {
+				a.leader.sending[fsm.KindTorrent]++
+			}
+			for _, n := range a.nodes {
+				if n.queue = nil; c.dies && n != a.leader && n != a.away {
+					n.queue = func(roster.NodeID, int, func()) {}
+				}
+			}
+			a.run(c.within, tickInterval)
+			sent, renewed := a.away.counters[snapshotsInstalled] == 1, a.away.replica().state.Snapshot.Index > old
+			if sent != c.sent || renewed != c.renewed {
+				t.Errorf("sent: %t, renewed: %t", sent, renewed)
+			}
+		})
+	}
+}
+
 func TestANodeIsNeverSentADirectoryOrRosterOlderThanItsOwn(t *testing.T) {
 	for _, name := range []fsm.Group{fsm.Directory, fsm.Roster} {
 		c := newTestCluster(t, 1)
