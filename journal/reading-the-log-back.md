@@ -33,3 +33,5 @@ Raft asks for entries within a turn, which may not block. A leader therefore rea
 A leader kept up to 64 MiB behind its snapshot in memory for each group's slow follower, and 16 MiB for an absent one. That tail now lies on the disk, and may be as large as the snapshot, which is what the follower would be sent instead. It goes when nobody needs it, or after 15 minutes, since entries hold addresses. Only the leader keeps it, so a change of leader during an absence still costs snapshots.
 
 A leader's log can so be longer by the size of its snapshots while a node is away. A leader that restarts meanwhile reads that part, and discards it at once. Neither was measured at full size.
+
+That limit made a return slower, and [is now an eighth](the-log-or-a-snapshot.md) for an absent follower.
