@@ -75,6 +75,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The directory's rows, imports and scrapes](directory-rows.md)
 - [What a restart loads, and what stays in memory](restarts.md) **Superseded in part** by [reading-the-log-back](reading-the-log-back.md).
 - [Reading the log back](reading-the-log-back.md)
+- [The log or a snapshot](the-log-or-a-snapshot.md), for a node that returns
 - [Crossing every size threshold in the simulator](tiny-thresholds.md)
 - [Peer state: in memory, or in Pebble](peer-state.md)
 - [Memory after three days](steady-memory.md)
