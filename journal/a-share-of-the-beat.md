@@ -1,6 +1,6 @@
 # A share of the beat for background commands
 
-This supersedes the pace and the wait for collections of [pacing-by-load.md](pacing-by-load.md). The lane and its half for late jobs stay.
+This supersedes the pace of [pacing-by-load.md](pacing-by-load.md). The lane, its half for late jobs and the wait for collections stay.
 
 ## The problem
 
@@ -25,7 +25,7 @@ A beat of 10 ms needs 100 syncs a second. Every seal, result and page of judging
 | suspect | measured | verdict |
 | --- | --- | --- |
 | A leader's seals and results | A part takes 1 ms, and 4 at p99 | Small |
-| Ticks and sweeps | With 5 million peers, 1.3 ms for a tick that sweeps, and 8.5 at most. At full size they are 1.2% of a node's profile. | Left alone. Smaller sweeps would need a feature level. |
+| Ticks and sweeps | With 5 million peers, 1.3 ms for a tick that sweeps, and 8.5 at most. At full size they are 1.2% of a node's profile. | I left it alone, which was wrong: see below. |
 | A scrape of the metrics | **2 to 8 ms on every leading shard** while windows are due, since the lag was found by walking them all | Mended. The first window now bounds the others' lag. |
 | A snapshot's hold on a shard | 22 waits over 1 ms in a minute | Small |
 | A leader's job, from being queued to running | 3 ms at the median of those over 2, **14 at their p99** and 24 at most | The largest part. In a trace, the processors were held by other leaders' jobs (a quarter), the port's turn (a quarter) and the lane (a sixth). |
@@ -51,7 +51,7 @@ The host's noise is larger than any difference in the tail. What the run does sh
 - **Seals, results and pages of judging are one class,** `cluster.Node.Background`. A node's callers take turns, 6 ms × busy ÷ idle apart on 4 cores: not at all without announces, 6 ms at half of the cores, and 54 ms from 90%. The busiest node counts, with its background work, so that work slows itself down. A fragment takes a turn too, which spreads a storm's result out.
 - **Each command has a deadline,** on an even line through the time that its window may take. It waits for its turn no longer than that. The line is only a floor under the speed, where the old pace was also a ceiling. So the 35 s remain the bound on full cores, but light windows no longer use them.
 
-`pace`'s rests and its ramp from 60 to 80%, `spacingAfter`, `AfterCollection`, the courier's two callers and the sequencer's measure of round trips are gone. The 25 s now derive from the sequencer's 30.
+`pace`'s rests and its ramp from 60 to 80%, `spacingAfter`, the courier's two callers and the sequencer's measure of round trips are gone. The 25 s now derive from the sequencer's 30.
 
 Neither pages nor their order have changed, so no verdict depends on any of this.
 
@@ -61,6 +61,47 @@ Neither pages nor their order have changed, so no verdict depends on any of this
 | A share by bytes | A page of judging has 10 bytes and takes 5 ms. Every such command is already cut to a few milliseconds, so they are counted. |
 | A limit on commands in flight | Far nodes would finalize at a few pages a second. |
 | Deliveries in the class | Members' reads wait for them. Since findings are only queued on delivery, the 120 µs that `spacingAfter` allowed for each were out of date, and it never saw those of a storm, which are shelved. |
+
+## By itself
+
+0a28f208 and f492f98f ran side by side on one EPYC machine, and changed cores in each of three rounds. Each had two live nodes of 4 cores, a million peers and windows of 20 s, at 90,000 announces a second. Totals were exact. The cores waited 151, 157 and 15 s for the host, and in the first round both clusters were overloaded.
+
+| | before | after |
+| --- | --- | --- |
+| p99 of the last two runs of 20 s, ms | over 1% lost twice; 127, 110; 65, 29 | over 1% lost, 178; 83, 79; 27, 28 |
+| Over 50 ms inside the node, % | 8.4, 0.86, 0.00 | 9.9, 0.27, 0.00 |
+| Syncs a second on each node | 143, 177, 188 | 135, 150, 132 |
+| CPU for an announce in the last run, µs | 77, 72, 51 | 74, 68, 50 |
+| Longest sealing and scoring, s | 13.0, 10.1, 9.2 | 12.4, 6.6, 9.0 |
+| Longest judging, s | 4.3, 6.6, 0.6 | 4.8, 3.7, 0.5 |
+
+So the syncs and some CPU are saved, and the tail is no worse and probably better. **Verdicts come little sooner on busy nodes,** since heavy windows run along their deadlines.
+
+By itself, finding the lag takes 2, 3 and 2 µs where it took 805, 910 and 596, with 50,000 windows due (`BenchmarkGaugesOfDueWindows`).
+
+## At full size
+
+The probes ran on separate machines with 25 million peers, 50,000 announces a second and one node dead. The builds differ in much else, and the first had a noisier host, so only the phases of one run can be compared. Each figure is the percentage that took over 50 ms inside the node.
+
+| | 0a28f208, with the pace | 2731d640, with the share |
+| --- | --- | --- |
+| Between windows | 5.7 | 0.26 |
+| While they are sealed and scored | 7.3 | 1.05 |
+| Of that time, during collections | 0.3 to 14.8, like the rest | **10.4, against 0.2 to 0.4** |
+| While they are judged | **19.2** | 0.12 |
+| A leader's tick that sweeps, median and p99 in ms | 5.3, 23 | 3.0, 12 |
+
+Sealing and scoring took all of their 25 s in both. Three changes followed, and **none has been timed by itself**:
+
+- **The wait for collections is back,** as a rule of the class. I had deleted it, since the run of five designs showed nothing. But seven tenths of the slow announces during windows then fell in 1.8 s of collections. Deliveries do not wait.
+- **Judging has all that is left of the 35 s,** and not 10 s at most. Every replica does all of it, so it is the heaviest step.
+- **A tick sweeps an eighth as much,** from feature level 7, and up to seven more follow within the period while swarms are left. Together they leave the state that one whole tick does.
+
+## Reads, and staff's lists
+
+In the storms above, a member shard was held by pages of judging, for up to 190 ms when they were late and whole, and by the reads of a storm's priors, for up to 80. Both are stretched by the lane's rests, and a member's read queues behind them. No long query was among the waits. A kind of request that passes queued commands would mend that, and staff's lists with it. It was not built.
+
+Nor was a partial decoding of swarms' states for a release's preview. It needs the periods, the history and the last sections, which is nearly all of a state.
 
 ## Imports and releases
 

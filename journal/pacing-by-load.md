@@ -1,6 +1,6 @@
 # Pacing windows by the load, and what is left of the tail
 
-**Superseded in part** by [a-share-of-the-beat.md](a-share-of-the-beat.md), which replaces the pace and the wait for collections.
+**Superseded in part** by [a-share-of-the-beat.md](a-share-of-the-beat.md), which replaces the pace.
 
 ## The problem
 

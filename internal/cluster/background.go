@@ -18,11 +18,14 @@ const (
 	halfBusySpacing, shareCores = 6 * time.Millisecond, 4
 	// fullPercent counts as no idle time at all.
 	fullPercent = 90
+	// BackgroundLateMax is how far past its deadline a command still counts as on time. It is longer than a collection.
+	BackgroundLateMax = 400 * time.Millisecond
 )
 
 // Background is Routine for a long series of commands that no announce waits for. All such callers of a node take
 // turns, at a rate that follows the idle time of the busiest node, since every replica has to apply them.
-// No command waits for its turn beyond the time that due returns, unless that is nil.
+// No command waits for its turn beyond the time that due returns, unless that is nil. One that is on time
+// also waits while a busy node collects its garbage.
 func (n *Node) Background(due func() time.Time) fsm.Caller { return background{n, due} }
 
 type background struct {
@@ -42,6 +45,9 @@ func (b background) awaitTurn() {
 	}
 	if wait := b.share.take(now, due, backgroundSpacing(b.BusyPercent(), yield.Cores())); wait > 0 {
 		sleep.For(b.closing, wait)
+	}
+	if time.Since(due) <= BackgroundLateMax {
+		yield.AfterCollection()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
@@ -16,8 +17,7 @@ const (
 	finalizingBusy = pipeline.SlowShardWaitMs*time.Millisecond - 5*time.Second
 	// Judging has what that leaves of verdictsBusy. Every replica does all of it, so it is the heaviest step.
 	verdictsBusy = 35 * time.Second
-	// lateMax is longer than a collection.
-	lateMax = 400 * time.Millisecond
+	lateMax      = cluster.BackgroundLateMax
 )
 
 // allowance is the longest that some work may take, with cores to spare and without. Work that is late has none.

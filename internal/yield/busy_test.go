@@ -3,6 +3,7 @@ package yield
 import (
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -26,5 +27,28 @@ func TestABusyNodeKeepsHalfOfItsPlacesForLateJobs(t *testing.T) {
 		if l.dispatch(now); 6-len(l.waiting) != c.placed {
 			t.Errorf("%+v: %d jobs still wait", c, len(l.waiting))
 		}
+	}
+}
+
+func TestOnlyABusyNodeWaitsForACollectionAndNotForLong(t *testing.T) {
+	defer SetBusy(false)
+	for _, c := range []struct {
+		busy         bool
+		lasts, waits time.Duration
+	}{
+		{false, time.Second, 0},
+		{true, 95 * time.Millisecond, 100 * time.Millisecond},
+		{true, time.Second, collectionWaitMax},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			SetBusy(c.busy)
+			collecting.Store(true)
+			defer collecting.Store(false)
+			defer time.AfterFunc(c.lasts, func() { collecting.Store(false) }).Stop()
+			began := time.Now()
+			if AfterCollection(); time.Since(began) != c.waits {
+				t.Errorf("%+v: it waited %v", c, time.Since(began))
+			}
+		})
 	}
 }
