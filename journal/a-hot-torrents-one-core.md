@@ -32,7 +32,7 @@ Only the reply could move to another core, since followers do not build it. That
 
 ## What changed all the same
 
-- **A storm's priors are packed by the leader,** like any window's. Above 65,536 members they went as a plain list, and every replica decoded and sorted that, and decoded the scorer's state to choose from it. The limit is now on the packed bytes.
+- **A storm's priors are packed by the leader,** like any window's. Above 65,536 members they went as a plain list, and every replica decoded and sorted that, and decoded the scorer's state to choose from it. The limit is now on the packed bytes. By itself, in `BenchmarkStormWindow`, a follower's work for a window fell from 771, 694 and 613 ms to 240, 225 and 224, and the leader's from 2,590, 2,590 and 2,640 to 2,440, 2,120 and 2,430. The log grew from 41.1 MB to 41.7. The builds ran side by side on a shared machine.
 - **Listing and encoding a window of over 2 MiB run on a thread of their own,** as its scoring did, through `fsm.RunLong`. They held a processor for slices of 20 ms, half a second in all for each window. Pauses would have had to reach the scorer's decoder and two sorts.
 - Its result now arrives over seconds, so its findings leave as they come. None was shelved and read back.
 

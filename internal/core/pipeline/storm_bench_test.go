@@ -49,7 +49,7 @@ func (r *replicated) round(peers int, announce func(peer int) model.Announce) {
 func BenchmarkStormWindow(b *testing.B) {
 	for b.Loop() {
 		r := newReplicated(b, new(fsm.MemoryArchive))
-		for round := range int64(6) {
+		for round := range int64(5) {
 			r.round(200_000, func(peer int) model.Announce {
 				a := model.Announce{Member: model.MemberID(1 + peer), Uploaded: round << 28, Downloaded: round << 28, Left: (9 - round) << 28}
 				a.Terms.Size, a.Terms.UpPercent, a.Terms.DownPercent = 9<<28, 100, 100

@@ -20,35 +20,22 @@ func (r *longRunner) RunLong(work func()) {
 	work()
 }
 
-// followed also applies the torrent shard's commands to a follower.
-type followed struct {
-	*community
-	follower fsm.StateMachine
-}
-
-func (f followed) Propose(group fsm.Group, command []byte) ([]byte, error) {
-	f.follower.Apply(fsm.Stamp{AtMs: f.nowMs}, command, false)
-	return f.community.Propose(group, command)
-}
-
 func TestOnlyAStormsWindowIsListedAndEncodedAsideAndItsPriorsArePacked(t *testing.T) {
 	for _, c := range []struct{ members, onLeader, onFollower int }{{1000, 0, 0}, {66_000, 2, 1}} {
 		var leaders, followers longRunner
-		p, policy := newCommunity(t, 0), model.DefaultPolicy(communityPeriodMs, communityPeriodMs)
+		p := newReplicated(t, &followers)
 		shard := p.courier.Shard
-		p.shards[0] = torrent.New(shard, communityLayout, policy, &leaders)
-		both := followed{p, torrent.New(shard, communityLayout, policy, &followers)}
+		p.shards[0] = torrent.New(shard, communityLayout, model.DefaultPolicy(communityPeriodMs, communityPeriodMs), &leaders)
 		var priors int
-		finalizer := Finalizer{Caller: both, Layout: communityLayout, Shard: shard, OnScored: func(in *evidence.Inputs, _ *evidence.Result) { priors = len(in.Priors) }}
+		finalizer := Finalizer{Caller: p, Layout: communityLayout, Shard: shard, OnScored: func(in *evidence.Inputs, _ *evidence.Result) { priors = len(in.Priors) }}
 		for round := int64(0); priors == 0 && round < 5; round++ {
-			p.nowMs += communityPeriodMs
-			if _, err := torrent.Tick.Call(both, shard, &torrent.TickRequest{Served: true}); err != nil {
-				t.Fatal(err)
+			announcing := c.members
+			if round >= 2 {
+				announcing = 0
 			}
-			for member := 0; member < c.members && round < 2; member++ {
-				a := model.Announce{Member: model.MemberID(1 + member), Uploaded: round << 30}
-				_, _ = both.Propose(shard, torrent.AppendAnnounce(nil, &a)) // it cannot fail in memory
-			}
+			p.round(announcing, func(peer int) model.Announce {
+				return model.Announce{Member: model.MemberID(1 + peer), Uploaded: round << 30}
+			})
 			leaders.runs, followers.runs, p.packedSeals = 0, 0, 0
 			if err := p.courier.Drain(); err != nil {
 				t.Fatal(err)
