@@ -27,13 +27,26 @@ Two live nodes of 2 cores took 30,000 announces a second, with 2.5 or 5 million 
 | --- | --- | --- | --- |
 | **Each step fetches its batch first.** The command and the decoded reply leave the request, and a slice replaces the map. | 18.6, 19.9 | 17.9, 19.1 | Chosen |
 | An exchange and its buffers are one object | 16.3, 17.6 | 16.1, 18.0 | No gain shown. Kept, since it is two allocations fewer for each new exchange. |
-| **Kept connections are edge-triggered** | 0.45, 0.42 in epoll | 0.27, 0.26 | Chosen. It is 1% of the node. |
+| **Kept connections are edge-triggered** | 0.45, 0.42 in epoll | 0.27, 0.26 | Chosen. That would be 1% of the node. |
 | Profile-guided optimization, with a profile of the same build and load | 17.7, 20.8 | 18.0, 21.5 | Rejected [again](rare-collections.md). The build took 9 minutes of CPU. |
 | Huge pages for one node's whole heap, made beforehand | 22.7, 23.3 | 20.2, 23.3 | Not shown, [a fourth time](an-aged-shard.md#huge-pages-a-third-time). My script had spoilt the generator's saved state before these runs, so their totals say nothing. |
 | Naps of 3 ms in place of 1, at 25,000 a second | 16.0, 15.8 | 15.4, 15.3 | Rejected. It saves 3%, and each announce waits for two naps. |
 
 The cluster gives outcomes to opaque callbacks, one by one, so the front end could not see a batch. Its callback now only adds to a list, and the first starts a goroutine that Go runs next on the same processor. That is one more hand-off.
 Having the port's loop do this step would save both hand-offs, whose mean wait was 0.8 ms in a busy stretch at full size. It was not built: the loop is the longest serial stage already, and streams and relays would need a second way.
+
+## By themselves, on a machine that ran nothing else
+
+Two live nodes of 4 cores took 50,000 announces a second from 300,000 peers, in three alternating runs of 10 s. Figures are µs over both nodes, and totals were exact. The cores waited 85, 1 and 5 s for their host in the runs without, and 6, 1 and 5 s in those with.
+
+| | without | with |
+| --- | --- | --- |
+| Fetching in batches | 73, 58, 64 | 60, 57, 60 |
+| The same two builds, side by side in the runs without | 73, 58, 64 | 71, 57, 62 |
+| Edge-triggered | 71, 57, 62 | 60, 57, 60 |
+| The same two builds, side by side in the runs with | 60, 57, 60 | 60, 57, 60 |
+
+The alternating runs differ by less than their range. Side by side, **fetching gains 2 to 3%, and edge-triggering nothing that a whole node shows.** A small site on a quiet machine has warmer caches than the full size. There the front end's own time fell from 1.5 to 1.2 times that of its system calls, in two single profiles on different hosts.
 
 ## What is left
 

@@ -16,4 +16,6 @@ Since Linux 6.12 a thread may choose its slice without privileges, and its weigh
 
 On separate machines two live nodes took 50,000 announces a second at full size, for 70 s with each slice. On one machine, two nodes of 2 cores shared those with the generator, at 45,000 a second and for 27 s each. Each is a single run. With idle cores, the means were 8.8, 8.4 and 8.8 ms.
 
+Three alternating runs of the builds themselves showed nothing about the tail, since I chose a rate that overloaded both: 100,000 a second, with the generator on the nodes' 8 cores. Leaving out a pair in which the host was contended, the medians were 358 and 752 ms without and 361 and 409 with, at 44 and 45 µs against 44 and 46. HTTPS was not timed with and without.
+
 The node sets the slice where it sets its [timer slack](monitor-thread.md), and its TLS process inherits it. An older kernel, a filter of system calls that refuses, or a policy that the operator has chosen leaves it as it was.
