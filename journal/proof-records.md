@@ -106,6 +106,18 @@ The sharp draw lets a puppet that uploads nothing be asked less. So a download's
 - Honest members lost most on torrents of 16 GiB, one of which passes the bound of 10. In a crowd that bound protects little: a ring that can make eight proofs has the data, and one that joins an honest crowd keeps three quarters of its accomplices' inventions even when they are asked.
 - Two long tests failed in between, at 84.7% honest credit and 24.6% for one ring. The fourth row made both pass by moving the draws, while it gained nothing here, so its draw was dropped.
 
+The result, on ten seeds from 9600001 that nothing was chosen by:
+
+| scenario | before | after |
+| --- | --- | --- |
+| `spent-budget` | 95.1 | 95.6 |
+| `spent-budget+ring-known` | 99.5/17.6 (38) | 99.3/3.8 (12) |
+| `witness-firewall` | 99.5 | 99.4 |
+| `witness-firewall+ring-known` | 99.9/12.1 (35) | 99.7/3.5 (8) |
+| `spent-budget+ring-known-split`, eight seeds | 99.2/77 (94) | 99.6/**84** (100) |
+
+The last row is the price of drawing uploaders first and of lifting the bound in a crowd. The two were not measured apart.
+
 **Not tried.** Asking for one block in place of a piece would cost nearly nothing, and catch every simulated ring, but a cheat could answer with junk. Waiting for the member's next proof tells little, since a ring's members download for real elsewhere.
 
 ## Tests that the new draws moved
