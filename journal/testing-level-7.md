@@ -46,7 +46,7 @@ All of these were reproduced, and are now L28 and L37 to L41.
 
 ## Not tried
 
-- Restores in the simulator, and a returning follower's catch-up from a long log at full size.
+- Restores in the simulator.
 - The bridges' tester only read the fixes of the lock order, MyISAM, Redis, swapped passkeys, hit-and-runs, time zones, spent tokens and the watcher.
 - Expiry of held bytes after real days, and wrong clocks on front-end nodes, followers and certificates.
 - The checker's profiles `three`, `replicas`, `zones`, `wild`, `overload`, `shards` and `witnesses`.
@@ -61,3 +61,35 @@ A tester who wrote none of them judged each. Most are as strict as before. These
 - The replica's model no longer has the swap of level 6. Two new tests pin what that level does not send, and the held upgrade in `.ci/run` runs beside the real 0.7.0.
 - The tight simulator looks for gaps in a node's logs, where it first counted damaged replicas. It would miss one that is given up for its snapshot.
 - `TestGhostsSeedersArePaid` and the case `ring-known` pooled several seeds in place of one. They are again as in 0.7.0: see [the record of proofs](proof-records.md).
+
+## After the work on speed
+
+One tester read the changes for [the peak](peak-with-a-node-dead.md), and ran them for 25 minutes on five cores. It found L42 by reading, and no bug that repeated.
+An upgrade from 0.7.0 under load passed, with emptied disks and kills amid imported tables, and so did 43,000 odd requests on kept connections and the checker's `splits`.
+[`testers-scripts-for-the-peak.patch`](patches/testers-scripts-for-the-peak.patch) has its two scripts, and the recorder that watched the separate machines.
+
+**Seen once**
+
+- The checker's `three` with restores failed on three starved cores (seed 1228, bc248593). It was not run again.
+  - An invented free download was paid all its 64 MiB as `ProofUnasked`, although witnesses had dialled in vain 14 times. Perhaps a lapse of over 5 s sets `Hindered`, and `recordFailures` then voids the whole request. 32 cases under pauses of 7 s did not repeat it.
+  - Three restores of one file paid 27 of 4,651 members differently, by up to 3.5%. That fits the known issue on priors, but had no control.
+  - A reboot beside a suspended node recovered late. On five cores it was on time.
+- During an upgrade, a node that had just handed a shard to 0.7.0 logged `finalize: malformed encoding: bad boolean`. The query's `DueRequest.Part` is sent at any level.
+- While an empty disk was filled at full size, beside a sender whose host took a core, announces had a p99 of 8 s and members' reads failed. A stream leaves the lane after 28 s, and a sender now runs up to four.
+- J10's script failed once with 15 scripts on four cores, and passed three times with less load.
+
+**Not tried by a tester**
+
+- The fixes of L28 and L33 to L41, J38, J56, S12 and the console. The bound of 10 GiB on unasked downloads no longer limits what they back in a swarm with eight proved ones.
+- A full disk or a power cut while a table is imported. A learner that dies between its snapshot and its first entries, and a disk that is emptied just after a split.
+- A split, a backup or a mend that begins during a spread save. Recovery from a full disk, now that compactions are slower.
+- Imports and releases on nodes that are 90% busy, which propose about 18 commands a second and have no deadline.
+- Brief ticks, across the switch to level 7 and changes of leader. The fault simulator sends none.
+- A kept connection's return to the loop at the limit of descriptors, and HTTPS under the short thread slice.
+- A rebuild after many peers have expired since the last snapshot. It took 22 s in place of 5.
+
+**Changed tests**
+
+- `timetable_test.go` replaced `pace_test.go`, whose rests are gone. It is weaker, since it no longer draws 200 loads.
+- The tester found the port's churn test and `release_test.go` as strict as before.
+- Nobody judged the three tests of `bridge_restore_test.go` that now restore twice (74c4e3cc), nor c0c76eb9 and 2da6d185.
