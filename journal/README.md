@@ -37,7 +37,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [An announce's own memory is cold](cold-requests.md)
 - [Shorter slices for a node's threads](thread-slices.md)
 - [The parts of a torrent shard](parts-of-a-torrent-shard.md)
-- [A rate must hold through a whole window](whole-windows.md)
+- [Ladders against 0.7.0](ladders-against-0.7.md)
+- [A rate must hold through a whole window](whole-windows.md) **Superseded in part** by [ladders-against-0.7](ladders-against-0.7.md).
 - [The ceilings after the lane, the short path and the new swarms](ceilings-after-the-lane.md) **Superseded in part** by [whole-windows](whole-windows.md).
 - [The announce port's HTTP server](announce-server.md)
 - [Background work that announces do not feel](background-work.md) **Superseded in part** by [background-lane](background-lane.md).
