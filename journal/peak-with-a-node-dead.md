@@ -50,6 +50,76 @@ Of the node's own 1.8 cores with one dead, the port took 31%, applying 17%, save
 
 No machine was last. A calm node has 1.2 idle cores, because Go does not see the core that the tunnel and the kernel take. Any background job that runs as fast as it can fills them, and every step of an announce then waits for a thread. So the machines were busy, and unevenly: each needs less to do, and that spread over time.
 
+## On the way
+
+These are from the same machines, with one node dead. The builds differ in several changes each.
+
+| build | what it added | median, p99 in ms | most stolen |
+| --- | --- | --- | --- |
+| 44a21e33 | [Kept connections return to the loop](bugs/S71-connections-leave-the-loop-for-good.md) | 29, 174, with the death in it | 0.2 |
+| 0a28f208 | [Rarer and spread saves](pace-of-snapshots.md) | 36, 139; 29, 142 | 0.3 |
+| 2731d640 | [One class of background commands](a-share-of-the-beat.md), and [no refaulted heap](giving-memory-back.md) | 25, 58 | 0.1 |
+| The same | | 51, 228; 51, 441, with up to 0.6% refused | 1.2 |
+
+Two settings were flipped on the running nodes every 7 s, so that each met the same load and hosts. The figure is the share of announces that took over 50 ms inside a node.
+
+| | | |
+| --- | --- | --- |
+| [A cap on the beat](patches/a-cap-on-the-plain-beat.patch): none, 6 ms, 4 ms | 15, 17, 23% | Lost. More beats cost the tunnel more than they save. |
+| [The threads' slice](thread-slices.md): the kernel's, 1 ms, 0.4 ms | 3.7, 2.9, 2.1% | Kept at 0.4 ms |
+
+## After: 93f0f56e
+
+These are other machines, with a least round trip of 2 ms in place of 1, and the build has the probes. The first of them needed a quarter more CPU than the others for the same work. A majority once found the second sick, for stalls.
+The cluster was loaded with 9ea90ae2, which had a p99 of 40 to 65 ms with three nodes, and 134 with 198 refusals in the run in which the second stalled. All 49,998 totals were exact after 18 runs.
+
+| 50,000 a second | three nodes | the second dead | the first dead | limit, one dead |
+| --- | --- | --- | --- | --- |
+| **p99 of every whole run, ms** | **41, 43, 44** | **77, 85, 57** | **122, 121, 124, 143** | **20** |
+| Medians | 22, 23, 22 | 30, 28, 24 | 24, 25, 25, 29 | 9 |
+| Refused | none | none | 0.03% in the second | |
+| In the middle run, or the third: computing | 1.31, 1.05, 1.02 | 1.26, 1.24 | 1.24, 0.99 | 0.5 |
+| Its own system calls | 0.46, 0.35, 0.34 | 0.47, 0.47 | 0.47, 0.40 | 0.45 |
+| The tunnel | 0.53, 0.44, 0.43 | 0.60, 0.59 | 0.61, 0.55 | 0.5 |
+| The rest of the kernel, and the machine's own agent | 0.53, 0.40, 0.45 | 0.48, 0.48 | 0.48, 0.46 | 0.2 |
+| Waiting for the disk | 0.03 | 0.03 | 0.03 | |
+| Taken by the host | 0.05, 0.17, 0.02 | 0.09, 0.07 | 0.06, 0.04 | |
+| Idle | 1.02, 1.46, 1.62 | 0.98, 1.05 | 1.03, 1.44 | 2.3 |
+| Written to disk, MiB/s | 43 | 44, 42 | 36, 37 | 5 |
+
+**Three nodes meet the target, and two miss it.** The run in which the first node died had a p99 of 97 ms, and one announce was not acknowledged. The run with its return and the second's death had 361 ms, and 0.04% were not.
+Of a survivor's own 1.6 cores, the port took 27%, applying 25%, the replication loop 10%, saves 7%, answering 4% and compactions 2%.
+
+| a node comes back, under that load | 0.7.0 | 4c785405 | later |
+| --- | --- | --- | --- |
+| After ten minutes: current in, s | about 120 | 44 | 31 with 2731d640, and **38** with 93f0f56e on the slower machine |
+| With an empty disk | 155 | | 124 with 2731d640, beside 5.2 GB of history and a starved sender |
+| Killed and started at once | 7 to 9, at 14,000 a second | | 12 to 16 |
+
+### What stands in the way
+
+With the first node dead, the probes timed six minutes inside the survivors:
+
+| what else was going on | share of the time | mean, ms | over 50 ms |
+| --- | --- | --- | --- |
+| Nothing, or a save | 72% | 19 | 2.3% |
+| Sealing and scoring | 20% | 24 | 4.3% |
+| Judging | 6% | 17 | 0.5% |
+| A collection | 3% | 30 | 11% |
+
+- **Two nodes hide nothing.** Every announce needs both, so each delay of either is every announce's. With three, the same machines had 41 to 44 ms.
+- **The second machine's packets were late.** About half of the slow stretches had announces of 120 to 220 ms, while no sync or queue in either node came near that. In 50 s that machine sent 128 probes for lost packets, of which 119 proved needless, and the other sent one. Neither machine paused. I take that for its tunnel or its host, which is an inference: the link was not traced. Without that machine, p99 was 57 to 85 ms.
+- **Sealing still fills the idle core.** It has 25 s of a window of 120, and uses all of them. A follower's commands for it take up to 60 ms at p99. More time would delay verdicts, and less work needs cheaper seals.
+- **A collection lasts 0.3 s,** and comes every 25 s.
+- **The machine is at 3.0 cores against a limit of 1.7,** which is within twice. p99 is three to four times its limit. Beside the node's 1.7 cores, 1.1 go to the tunnel and the kernel.
+- **A return is bound by the returning node's cores,** which were at 3.7 of 4 throughout. See [the log or a snapshot](the-log-or-a-snapshot.md).
+
+### Wrong guesses
+
+- The report that began this blamed the dead node for the requests that left the port's loop. The cause was connections that were opened before their first request.
+- I expected cheaper and spread saves to show at once. The runs after them were no better, on a host that had become a fifth slower, and the gain showed only in the profile.
+- I expected a shorter beat to help, since the median is mostly the beat.
+
 ## Backups and restores at that size
 
 These ran on 44a21e33, and the restores on 8aa99ed2 and 0a28f208, on machines of 8 GiB. The state was 3.3 GB, and the history 3.9 GB and more.

@@ -76,6 +76,7 @@ An upgrade from 0.7.0 under load passed, with emptied disks and kills amid impor
   - A reboot beside a suspended node recovered late. On five cores it was on time.
 - During an upgrade, a node that had just handed a shard to 0.7.0 logged `finalize: malformed encoding: bad boolean`. The query's `DueRequest.Part` is sent at any level.
 - While an empty disk was filled at full size, beside a sender whose host took a core, announces had a p99 of 8 s and members' reads failed. A stream leaves the lane after 28 s, and a sender now runs up to four.
+- One torrent of 200,000 peers had 8,124 announces refused at 50,000 a second in one run of three, and none at 60,000.
 - J10's script failed once with 15 scripts on four cores, and passed three times with less load.
 
 **Not tried by a tester**
