@@ -57,7 +57,7 @@ These are from the same machines, with one node dead. The builds differ in sever
 | build | what it added | median, p99 in ms | most stolen |
 | --- | --- | --- | --- |
 | 44a21e33 | [Kept connections return to the loop](bugs/S71-connections-leave-the-loop-for-good.md) | 29, 174, with the death in it | 0.2 |
-| 0a28f208 | [Rarer and spread saves](pace-of-snapshots.md) | 36, 139; 29, 142 | 0.3 |
+| 0a28f208 | [Rarer and spread saves](pace-of-snapshots.md) | 36, 139 | 0.3 |
 | 2731d640 | [One class of background commands](a-share-of-the-beat.md), and [no refaulted heap](giving-memory-back.md) | 25, 58 | 0.1 |
 | The same | | 51, 228; 51, 441, with up to 0.6% refused | 1.2 |
 
